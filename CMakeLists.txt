@@ -14,7 +14,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(TIDELOCK_RADIO "Build the radio telescope in radio/ as well as the runtime" ON)
 # Finds bad memory accesses and races. Off, since each such build and its tests take about 20 CPU minutes; how much
-# slower the program runs was not measured. `make asan tsan fuzz` turn it on. See journal/build-and-checks.md.
+# slower the program runs was not measured. `make asan tsan fuzz` turn it on. See journal/testing/build-and-checks.md.
 set(TIDELOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize= takes them")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)

@@ -6,516 +6,519 @@ present ones. Begin with the first four.
 
 **Recovery**
 
-- [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
-- [Cut the graph where its links are empty](where-to-cut.md)
-- [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
-- [A run's records are a Merkle tree, and an ended run is closed](runs-and-their-records.md), which replaced [When the plan fills up](when-the-plan-fills.md)
-- [The disks are the truth: noticing an old etcd, and rebuilding it](the-disks-are-the-truth.md)
-- [Histories are not merged: prove where a run ends, or keep both versions](histories-are-not-merged.md)
-- [What one absent machine can hide from a mirror](one-absent-mirror.md)
-- [Model-checking the log's seal](log-seal-model.md)
-- [The quorum log: code each frame, and never wait for the slowest](quorum-log.md)
-- [Model-checking the quorum log's seal](quorum-seal-model.md)
-- [Two old disks: prove that they are old, not how much they had](two-old-disks.md)
-- [Whose disk it is](whose-disk-it-is.md)
-- [Whose time it is](whose-time-it-is.md)
-- [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
-- [Lost output is computed again, into its old segment](computing-output-again.md)
-- [What a run needs, and where it has been seen](what-a-run-needs.md)
-- [Sealing without a pause](sealing-without-a-pause.md)
-- [Ways in which status misled](counts-that-went-back.md)
-- [Checkpoints of a 200 MB state](large-states.md), and [rewinding with three of them](rewinding-large-states.md)
-- [Background work gets what is left over](what-is-left-over.md)
-- [Checkpoints of a stage that has threads](stages-with-threads.md)
-- [A drain is a failure that still answers](drain-as-a-failure.md)
-- [A machine that has been released takes no work again](a-release-is-final.md)
-- [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
-- [A hung disk is a machine that is down, unless all disks are slow](hung-disks.md)
-- [Stragglers: look where the frames pile up](stragglers.md)
-- [The disk stops the agent after a failed sync; its callers do not](failed-syncs.md)
-- [A shortage is waited out, unless the graph never started](shortages.md)
+- [Everyone rewinds; no link keeps a history](recovery/rewind-instead-of-history.md)
+- [Cut the graph where its links are empty](recovery/where-to-cut.md)
+- [One plan in etcd, and a coordinator with no lease](recovery/one-plan-and-a-coordinator.md)
+- [A run's records are a Merkle tree, and an ended run is closed](recovery/runs-and-their-records.md), which replaced [When the plan fills up](recovery/when-the-plan-fills.md)
+- [The disks are the truth: noticing an old etcd, and rebuilding it](recovery/the-disks-are-the-truth.md)
+- [Histories are not merged: prove where a run ends, or keep both versions](recovery/histories-are-not-merged.md)
+- [What one absent machine can hide from a mirror](recovery/one-absent-mirror.md)
+- [Model-checking the log's seal](recovery/log-seal-model.md)
+- [The quorum log: code each frame, and never wait for the slowest](recovery/quorum-log.md)
+- [Model-checking the quorum log's seal](recovery/quorum-seal-model.md)
+- [Two old disks: prove that they are old, not how much they had](recovery/two-old-disks.md)
+- [Whose disk it is](recovery/whose-disk-it-is.md)
+- [Whose time it is](recovery/whose-time-it-is.md)
+- [An output does not wait for its machines](recovery/outputs-catch-up.md), which replaced [Saved output waits for its witness](recovery/saved-output-waits.md)
+- [Lost output is computed again, into its old segment](recovery/computing-output-again.md)
+- [What a run needs, and where it has been seen](recovery/what-a-run-needs.md)
+- [Sealing without a pause](recovery/sealing-without-a-pause.md)
+- [Ways in which status misled](recovery/counts-that-went-back.md)
+- [Checkpoints of a 200 MB state](recovery/large-states.md), and [rewinding with three of them](recovery/rewinding-large-states.md)
+- [Background work gets what is left over](recovery/what-is-left-over.md)
+- [Checkpoints of a stage that has threads](recovery/stages-with-threads.md)
+- [A drain is a failure that still answers](recovery/drain-as-a-failure.md)
+- [A machine that has been released takes no work again](recovery/a-release-is-final.md)
+- [Partitions that leave the coordinator in touch](recovery/rifts-and-minorities.md)
+- [A hung disk is a machine that is down, unless all disks are slow](recovery/hung-disks.md)
+- [Stragglers: look where the frames pile up](recovery/stragglers.md)
+- [The disk stops the agent after a failed sync; its callers do not](recovery/failed-syncs.md)
+- [A shortage is waited out, unless the graph never started](recovery/shortages.md)
 
 **Clocks**
 
-- [The control law: a shared floor, plus a proportional term](control-law.md)
-- [The floor should not follow every dip](leeway-in-the-floor.md)
-- [When clocks coast, and what each pacing costs](when-clocks-coast.md)
-- [Ticks that were too long for 20,000 rounds/s](shorter-ticks.md)
-- [The clocks follow the antennas](following-the-feeds.md)
+- [The control law: a shared floor, plus a proportional term](clocks/control-law.md)
+- [The floor should not follow every dip](clocks/leeway-in-the-floor.md)
+- [When clocks coast, and what each pacing costs](clocks/when-clocks-coast.md)
+- [Ticks that were too long for 20,000 rounds/s](clocks/shorter-ticks.md)
+- [The clocks follow the antennas](clocks/following-the-feeds.md)
 
 **Moving and saving frames**
 
-- [The baseline, and its figures](baseline.md)
-- [Nodes see only shared memory; a relay owns the sockets](relay-or-sockets-in-nodes.md)
-- [Thin links: count the messages, not the rounds](thin-links.md)
-- [Sockets and the handshake](sockets-and-the-handshake.md)
-- [One set of files for each log, with fixed-size records and no index](log-on-disk.md)
-- [Buffered or direct writes](buffered-or-direct-writes.md)
-- [The live tier on one host: deleting is what stalls the disk](live-tier.md)
-- [Placement: lower the busiest machine, by two cheap methods and not METIS](placement.md)
-- [One account of load, for nodes, shards and `check`](one-account-of-load.md)
-- [What limits the graph on small cloud machines](what-limits-small-machines.md)
-- [Following the bottleneck: logged antennas through the correlator, on real machines](following-the-bottleneck.md)
-- [The best rate that a graph's delays and bounds allow](best-rate.md)
-- [Keeping frames in the cache when there are more nodes than cores](cache-and-cores.md)
-- [The reference stages' inner loops](reference-kernels.md)
+- [The baseline, and its figures](frames/baseline.md)
+- [Nodes see only shared memory; a relay owns the sockets](frames/relay-or-sockets-in-nodes.md)
+- [Thin links: count the messages, not the rounds](frames/thin-links.md)
+- [Sockets and the handshake](frames/sockets-and-the-handshake.md)
+- [One set of files for each log, with fixed-size records and no index](frames/log-on-disk.md)
+- [Buffered or direct writes](frames/buffered-or-direct-writes.md)
+- [The live tier on one host: deleting is what stalls the disk](frames/live-tier.md)
+- [Placement: lower the busiest machine, by two cheap methods and not METIS](frames/placement.md)
+- [One account of load, for nodes, shards and `check`](frames/one-account-of-load.md)
+- [What limits the graph on small cloud machines](frames/what-limits-small-machines.md)
+- [Following the bottleneck: logged antennas through the correlator, on real machines](frames/following-the-bottleneck.md)
+- [The best rate that a graph's delays and bounds allow](frames/best-rate.md)
+- [Keeping frames in the cache when there are more nodes than cores](frames/cache-and-cores.md)
+- [The reference stages' inner loops](frames/reference-kernels.md)
 
 **The observatory**
 
-- [The correlator's arithmetic](correlator-same-bits.md)
-- [What checking the correlator against theory found](correlator-against-theory.md)
-- [Dead antennas and corrections go through the log](operators-orders.md)
-- [The corner turn is the network](the-corner-turn.md)
-- [The delay model: a table of the Earth, not of the antennas](the-delay-model.md)
-- [Saturation: leave it out, count it, and flag on the count](saturation.md)
-- [The signs of a Measurement Set](the-signs-of-a-measurement-set.md)
-- [Turning the fringe for every spectrum](turning-the-fringe.md)
-- [A replay is told the orders that came before it](earlier-orders.md)
-- [Telling a silent antenna from a slow cluster](a-silent-antenna.md)
-- [When a packet is lost, and who logs it](receiving-packets.md)
-- [The cluster starts the receivers](sources.md)
-- [Drawing heads to their senders](drawing-heads.md)
-- [What an archive holds, and where it comes from](what-an-archive-holds.md)
-- [Auditing in place: stretches, fingerprints, pins, and giving way](auditing-in-place.md)
-- [A run carries its code](a-run-carries-its-code.md)
-- [Verdicts from evidence, and which run is the latest](verdicts-from-evidence.md)
-- [Signing archives](signing-archives.md)
-- [Exporting in pieces](exporting-in-pieces.md)
+- [The correlator's arithmetic](observatory/correlator-same-bits.md)
+- [What checking the correlator against theory found](observatory/correlator-against-theory.md)
+- [Dead antennas and corrections go through the log](observatory/operators-orders.md)
+- [The corner turn is the network](observatory/the-corner-turn.md)
+- [The delay model: a table of the Earth, not of the antennas](observatory/the-delay-model.md)
+- [Saturation: leave it out, count it, and flag on the count](observatory/saturation.md)
+- [The signs of a Measurement Set](observatory/the-signs-of-a-measurement-set.md)
+- [Turning the fringe for every spectrum](observatory/turning-the-fringe.md)
+- [A replay is told the orders that came before it](observatory/earlier-orders.md)
+- [Telling a silent antenna from a slow cluster](observatory/a-silent-antenna.md)
+- [When a packet is lost, and who logs it](observatory/receiving-packets.md)
+- [The cluster starts the receivers](observatory/sources.md)
+- [Drawing heads to their senders](observatory/drawing-heads.md)
+
+**Archives**
+
+- [What an archive holds, and where it comes from](archives/what-an-archive-holds.md)
+- [Auditing in place: stretches, fingerprints, pins, and giving way](archives/auditing-in-place.md)
+- [A run carries its code](archives/a-run-carries-its-code.md)
+- [Verdicts from evidence, and which run is the latest](archives/verdicts-from-evidence.md)
+- [Signing archives](archives/signing-archives.md)
+- [Exporting in pieces](archives/exporting-in-pieces.md)
 
 **Clients and strangers**
 
-- [Talking to etcd](talking-to-etcd.md)
-- [What grows with the square of the cluster](six-hundred-machines.md)
-- [Trusting what is in etcd](trusting-etcd.md)
-- [Keeping other users out of a local cluster's etcd](a-private-etcd.md)
-- [Encrypting between machines](encrypting-between-machines.md)
-- [Keeping readers and strangers out of the way](readers-and-strangers.md)
-- [Serving the page and the metrics](serving-the-page.md)
-- [The Python client](python-client.md)
+- [Talking to etcd](clients/talking-to-etcd.md)
+- [What grows with the square of the cluster](clients/six-hundred-machines.md)
+- [Trusting what is in etcd](clients/trusting-etcd.md)
+- [Keeping other users out of a local cluster's etcd](clients/a-private-etcd.md)
+- [Encrypting between machines](clients/encrypting-between-machines.md)
+- [Keeping readers and strangers out of the way](clients/readers-and-strangers.md)
+- [Serving the page and the metrics](clients/serving-the-page.md)
+- [The Python client](clients/python-client.md)
 
 **Testing**
 
-- [The simulated world](simulated-world.md)
-- [What the seeds found](what-the-seeds-found.md)
-- [What the operators found](what-the-operators-found.md)
-- [Simulating a crowded machine](simulating-a-crowd.md)
-- [Fuzzing the protocols](fuzzing-the-protocols.md)
-- [The build and its checks](build-and-checks.md)
-- [Scheduling the tests so that they do not starve each other](scheduling-the-tests.md)
+- [The simulated world](testing/simulated-world.md)
+- [What the seeds found](testing/what-the-seeds-found.md)
+- [What the operators found](testing/what-the-operators-found.md)
+- [Simulating a crowded machine](testing/simulating-a-crowd.md)
+- [Fuzzing the protocols](testing/fuzzing-the-protocols.md)
+- [The build and its checks](testing/build-and-checks.md)
+- [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md)
 
 ## Bugs
 
 How each showed, what caused it, how it was fixed, and which test shows it.
 
-- [101: after `recover`, a finished run showed its nodes at round 0](bug-101-finished-run-at-round-0.md)
-- [102: `status --json` had no `redone`](bug-102-status-lacks-redone.md)
-- [103: An output with no feed caught up for ever after two disks were replaced](bug-103-output-catches-up-for-ever.md)
-- [104: a warm standby was dropped for a cold one](bug-104-warm-standby-dropped.md)
-- [105: before `recover`, `unpin` denied that a pin exists](bug-105-unpin-before-recover.md)
-- [106: after a restored snapshot, a run with `--retain` never computed again](bug-106-no-checkpoint-after-a-recovery.md)
-- [107: An agent exited as if its disk had failed, when a fork was deleted](bug-107-write-into-a-deleted-fork.md)
-- [108: `recover` did not put back a graph that etcd had lost](bug-108-graph-not-put-back.md)
-- [120: A returning or drained machine deleted the last sound copy](bug-120-last-sound-copy-deleted.md)
-- [121: the original disks were ignored after a backup had been run](bug-121-original-disks-after-a-backup.md)
-- [122: a deletion in one history removed rounds that another saved later](bug-122-deletion-took-later-rounds.md)
-- [123: `recover` believed an old disk](bug-123-recover-trusts-an-old-disk.md)
-- [124: `read --dir` of a stopped cluster exited 0 with rounds missing](bug-124-stopped-folder-reads-short.md)
-- [125: beside 32 live runs, an ended run was never read, mended or deleted](bug-125-ended-run-never-opened.md)
-- [126: A deleted file of a log left status clean](bug-126-deleted-log-file.md)
-- [127: a stage that stuck in `state()` or its constructor was never restarted](bug-127-stage-stuck-outside-step.md)
-- [128: one machine that was short of memory stalled the run for good](bug-128-one-short-machine-stalls-the-run.md)
-- [129: a coordinator with a slow card blamed sound machines](bug-129-slow-card-on-the-coordinator.md)
-- [130: A log stalled if etcd died during a drain](bug-130-drain-stalls-a-log-without-etcd.md)
-- [131: An output stayed in doubt after every disk was back](bug-131-output-in-doubt-for-ever.md)
-- [150: a source that a signal had stopped was never replaced](bug-150-frozen-source.md)
-- [151: a head that got no packets was kept, while its standby got them all](bug-151-deaf-head-is-kept.md)
-- [152: a standby that got no packets stayed warm](bug-152-deaf-standby-stays-warm.md)
-- [153: draining a head and its standby together lost samples](bug-153-draining-a-head-and-its-standby.md)
-- [154: losing etcd killed the receiver and its standby together](bug-154-recovery-kills-receivers.md)
-- [155: the attendant was not restarted near a run's end](bug-155-attendant-is-not-restarted.md)
-- [156: `feed` as a standby was called warm](bug-156-feed-as-standby.md)
-- [157: a source under `timeout` outlived its agent](bug-157-source-outlives-its-agent.md)
-- [159: resuming with another recording spliced two nights together](bug-159-another-recording-is-spliced-in.md)
-- [160: a graph of over 350,000 links aborted every agent, again after each restart](bug-160-many-links-abort-every-agent.md)
-- [161: a folder of the last version was taken for empty](bug-161-versions-not-raised.md)
-- [162: `flagged` fell to 0 when etcd was lost](bug-162-flagged-rounds-forgotten.md)
-- [170: the disk of a machine that had run alone suspended a healthy cluster](bug-170-disk-of-a-lone-machine.md)
-- [171: a recovery gave up pinned rounds that another history had trimmed](bug-171-pin-lost-to-a-stale-history.md)
-- [172: `recover` after the cluster's key in etcd was deleted made every agent exit](bug-172-deleted-cluster-key.md)
-- [173: a coordinator that restarted during `recover` barred every run](bug-173-new-coordinator-in-a-recovery.md)
-- [174: `recover` undid a drain's release](bug-174-recovery-undoes-a-release.md)
-- [175: a fork took its orders with it](bug-175-a-forks-orders.md)
-- [176: An output that was sealed in a recovery ignored its disks when they came back](bug-176-sealed-output-ignores-returning-disks.md)
-- [177: a guessed end barred a run though every disk was back](bug-177-guessed-end-never-cleared.md)
-- [178: A run that takes no more input never computed lost output again](bug-178-barred-run-never-mended.md)
-- [179: a fork was deleted after it had been fed, and a deleted run came back](bug-179-forks-left-over.md)
-- [190, 210: One machine answered for several members of a quorum](bug-190-210-one-address-counts-twice.md)
-- [191: resuming one run at a very low rate stopped every run](bug-191-slow-resumption-stops-every-run.md)
-- [192: two slow rounds in a row rewound for ever](bug-192-two-slow-rounds-rewind-for-ever.md)
-- [193: large frames never crossed a slow network](bug-193-large-frames-on-a-slow-network.md)
-- [194: a rewind waited for memory that the run's own nodes held](bug-194-rewind-waits-for-its-own-memory.md)
-- [196: A member that had received nothing counted as a copy](bug-196-member-with-no-copy.md)
-- [197: A feed that got ahead filled the disks, and a run with `--retain` never moved again](bug-197-feed-ahead-fills-the-disks.md)
-- [198: thousands of outputs were slow to get going, or never did](bug-198-thousands-of-outputs.md)
-- [212: a file planted in a signed archive passed `audit`, and `check` then ran it](bug-212-planted-file-in-an-archive.md)
-- [213: `export` ran the cluster's plugins beside the signing key](bug-213-export-runs-the-clusters-code.md)
-- [214: a local user with no key could run a command as the cluster](bug-214-local-user-takes-over.md)
-- [215, 216: `run --dir` obeyed a folder that another user had left, and any user could read a stopped one](bug-215-216-folders-of-other-users.md)
-- [217: the read-only key could move a feed's head, and so rewind a run](bug-217-reader-moves-a-head.md)
-- [230: `import` exited 0 with part of a feed missing](bug-230-import-drops-the-end-of-a-feed.md)
-- [231: a long export was signed, and could not be opened](bug-231-long-export-cannot-be-opened.md)
-- [232: `audit`, `replay` and `import --dir` waited for ever when the folder's cluster ended](bug-232-commands-outlive-the-folders-cluster.md)
-- [233, 234: commands on a copy of a folder acted on the running original](bug-233-copy-acts-on-the-original.md)
-- [235, 100: the status of a stopped folder was old, and falsely clean](bug-235-status-of-a-stopped-folder.md)
-- [236: the audit of an archive's span said `identical` of frames that differ](bug-236-archive-span-identical.md)
-- [237: a pin on a replay was confirmed, and kept no input](bug-237-pin-of-a-replay.md)
-- [238: a replay never got past a lost checkpoint](bug-238-replay-and-a-lost-checkpoint.md)
-- [239: `--retain 010000` kept 4,096 rounds](bug-239-leading-zeros-are-octal.md)
-- [240, 275: an audit took far longer than promised](bug-240-275-audits-crawl.md)
-- [241: a replay through another graph started too late for its longer paths](bug-241-replay-starts-too-late.md)
-- [242: `read --dir` never returned on a cluster that had only imports](bug-242-read-hangs-with-no-latest-run.md)
-- [243: a short import of a graph with no feed often could not be audited](bug-243-import-forgets-its-checkpoint.md)
-- [244: `run` aborted when standard error could not be written](bug-244-messages-end-the-run.md)
-- [250: a replay with a re-sorted layout corrected the wrong antenna](bug-250-replay-corrects-the-wrong-antenna.md)
-- [251: `--flag-silent` never fired when sources printed frames](bug-251-flag-silent-with-printing-sources.md)
-- [252: `feed --vdif` died when its flagged antenna returned](bug-252-feed-vdif-dies.md)
-- [253: stamps that stepped back were dropped without a word](bug-253-stamps-that-step-back.md)
-- [254: another station took a feed over after a second of silence](bug-254-another-station-takes-over.md)
-- [255: `operate` exited 0 with orders that it had not logged](bug-255-operate-drops-orders.md)
-- [256: clipping of 4-bit samples was not seen](bug-256-clipped-4-bit-samples.md)
-- [257: `rate=` counted from the wrong moment](bug-257-rate-counts-from-the-wrong-moment.md)
-- [258: an order beyond 8,192 waiting was confirmed, and dropped](bug-258-confirmed-order-is-dropped.md)
-- [259: a replay's first whole integration differed from the run's](bug-259-first-integration-of-a-replay.md)
-- [260: stamps that jumped ahead were believed after a delay](bug-260-stamps-that-jump-ahead.md)
-- [261: `receive` logged nothing over a round trip of 280 ms](bug-261-receive-over-a-long-link.md)
-- [262: after an outage of over a minute, receivers refused every packet for hours](bug-262-receivers-refuse-after-an-outage.md)
-- [263: small packets shortened `--hold`](bug-263-small-packets-shorten-the-hold.md)
-- [270: a follower ended short just after etcd was put back](bug-270-follower-ends-short.md)
-- [271: a command got no answer](bug-271-pin-gets-no-answer.md)
-- [272: a trim was undone by a recovery](bug-272-trim-undone.md)
-- [273: after a rewind, one slow card held a run up for good](bug-273-slow-card-after-a-rewind.md)
-- [274: On a busy host a third copy is made more slowly than a fast run writes](bug-274-repair-of-a-last-copy-is-throttled.md) **(open)**
-- [276: `peak` and `saved` went back after `recover`](bug-276-counts-go-back-after-a-recovery.md)
-- [277: With a thousand logs, mending kept an agent from all else](bug-277-many-logs-keep-an-agent-busy.md)
-- [300: Two old disks ended a feed while the third machine was booting](bug-300-two-old-disks-and-a-slow-boot.md)
-- [301: A long `--retain` stopped a feed on empty disks](bug-301-long-retention-stalls-a-feed.md)
-- [302: A feed filled the disks while nobody coordinated](bug-302-feed-fills-the-disks-without-a-coordinator.md)
-- [304: a stopped folder showed a second run's peaks and rounds as 0](bug-304-stopped-folder-forgets-counts.md)
-- [305: One old disk and one absent one hid a whole epoch from `recover`](bug-305-old-disk-hides-an-epoch.md)
-- [307: A drained head opened epoch after epoch](bug-307-drained-head-opens-epochs.md)
-- [308: the status of a stopped folder lowered `restarts`](bug-308-stopped-folder-lowers-restarts.md)
-- [309: `recover` exited 2 if a run was deleted while it reported](bug-309-recover-exits-2.md)
-- [310: A fork with no input of its own never went](bug-310-needless-fork-never-goes.md)
-- [311: the follower of a feed gave up when `run` was merely restarted](bug-311-follower-of-a-feed-refused.md)
-- [312: the status of a stopped folder had one restart too few for the nodes of a lost machine](bug-312-lost-folder-lowers-restarts.md)
-- [313: the graph stands still if three machines take every copy of its checkpoint along](bug-313-three-machines-take-the-checkpoint-along.md) **(open)**
-- [320: On five machines with one down, acknowledged input did not survive the loss of two](bug-320-five-machines-with-one-down.md)
-- [321: A run was forked though one version could stand in for both](bug-321-fork-of-a-run-with-the-same-input.md)
-- [322: A machine's own disk was refused as another cluster's](bug-322-own-disk-taken-for-a-strangers.md)
-- [323: Two more ways for a guessed end to bar a run though every disk was back](bug-323-guessed-end-outlasts-the-disks-return.md)
-- [324: A guessed end made a fork of the run's own past, which could not be read](bug-324-a-guess-forks-the-past.md)
-- [325: A trim hid that another version had other input](bug-325-trim-hides-other-input.md)
-- [326: An agent that was given a copy of etcd joined the original cluster](bug-326-agents-of-a-copy-call-the-original.md)
-- [327: An agent refused a newly mounted tmpfs as its folder](bug-327-new-tmpfs-is-refused.md)
-- [340: of three resumptions, the shorter retention could win](bug-340-shorter-retention-won.md)
-- [360: `vdif` believed the stamps of frames that are marked invalid](bug-360-stamps-of-invalid-frames.md)
-- [361: the discovery tutorial's pulse was 50 ms late](bug-361-tutorials-pulse-is-late.md)
-- [362: opposite rates on two antennas each passed the check of 2%](bug-362-opposite-rates.md)
-- [363: a head that lost packets was kept, while its standby got them all](bug-363-head-that-loses-packets.md)
-- [364: a standby that prints frames was called warm](bug-364-source-that-prints-is-called-warm.md)
-- [365 and 504: a receiver that was started again took another station's stream](bug-365-504-new-receiver-takes-another-station.md)
-- [366: with 4 or 8 channels a baseline lost up to 9% of its flux](bug-366-few-channels-lose-flux.md)
-- [367: changing a receiver's command lost samples, in spite of a standby](bug-367-new-command-loses-samples.md)
-- [368: a drain, or a head's going home, lost samples if the feed had no standby](bug-368-planned-move-loses-samples.md)
-- [369: a few packets that only the standby got were logged as flags](bug-369-lone-packet-at-the-head.md)
-- [381: a stranger at a dead agent's port could end `tidelock run`](bug-381-stranger-ends-the-run.md)
-- [382, 540: a file that anybody could leave in /tmp kept sources from starting](bug-382-540-file-in-tmp-drops-sources.md)
-- [383: an ended run that full disks had kept unsound was not mended once there was room](bug-383-unsound-run-not-tried-again.md)
-- [384: `forget` exited 2, though it had taken effect](bug-384-forget-exits-2.md)
-- [385: a replay that had ended said that somebody had stopped it](bug-385-ended-replay-says-stopped.md)
-- [400: the readers' certificate was accepted on etcd's peer port](bug-400-client-passes-for-etcd-member.md)
-- [401: a cluster could have `export` write outside the archive](bug-401-export-writes-outside-the-archive.md)
-- [420: the simulator called the refusal of a disk that had run alone a failure](bug-420-simulator-forbids-a-strangers-refusal.md)
-- [421: a former holder was listed and struck off again for ever](bug-421-former-holder-listed-for-ever.md)
-- [440: on a busy host, trimming outran an export's pin](bug-440-trimming-outruns-an-exports-pin.md)
-- [441: with one machine left, no order was carried out](bug-441-orders-to-a-lone-machine.md)
-- [442: a sick machine was set aside late, or taken back too soon](bug-442-sick-machines-found-late.md)
-- [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
-- [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
-- [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
-- [505: the second file of a stream was logged in the wrong rounds](bug-505-second-capture-in-wrong-rounds.md)
-- [506: a forked Python worker kept a closed cluster's folder locked](bug-506-forked-worker-keeps-the-lock.md)
-- [507: a VDIF frame with a damaged stamp took a true frame's place](bug-507-vdif-stray-takes-a-true-frames-place.md)
-- [508: a true stream was refused for good after a queue was lost](bug-508-true-stream-refused.md)
-- [509: `feed --vdif` refused an antenna that was dead when the night began](bug-509-antenna-that-starts-late.md)
-- [510: a delay beyond `--spare-delay` was confirmed, and flagged the antenna](bug-510-delay-beyond-the-ring.md)
-- [520: a follower went on in a folder that had been put back from a backup](bug-520-follower-splices-a-restored-folder.md)
-- [521: an export that was resumed on another history signed a mixture](bug-521-export-resumed-on-another-history.md)
-- [522: an order that was given to a copy of etcd reached the original cluster](bug-522-order-to-a-copy-of-etcd.md)
-- [523: the lost output of a replay that had ended was never computed again](bug-523-replays-output-never-made-again.md)
-- [524: `audit --plugin` said `identical` of a plugin whose fix changes a fallback](bug-524-other-code-keeps-old-fallbacks.md)
-- [525: an upgrade ended every run, and its steps left pins and input behind](bug-525-upgrade-leaves-data-behind.md)
-- [526, 527: a follower went on past a seal that had cut off rounds that it had given out](bug-526-527-follower-splices-across-a-short-seal.md)
-- [528: The plan and the graph of an open run were never mended](bug-528-plan-and-graph-files-never-mended.md)
-- [529: an import that was interrupted as its new folder started waited for ever](bug-529-interrupted-import-waits.md)
-- [530: a run that was called stopped went on when its folder was next started](bug-530-resumption-only-in-etcd.md)
-- [531: `export` signed a folder that `audit` then refused](bug-531-export-signs-strays.md)
-- [532: an archive could not be audited or pinned from the round that it was said to begin at](bug-532-part-with-no-output-starts-late.md)
-- [533: a `run` that filled its disk could be neither stopped nor deleted](bug-533-full-disk-kills-the-folders-etcd.md)
-- [534: an order that waited for a copy's agents went to the original cluster](bug-534-order-waits-and-reaches-the-original.md)
-- [541: an audit of one's own export ran the cluster's code beside the signing key](bug-541-audit-runs-code-that-export-signed.md)
-- [542: the status of a stopped folder was clean with every copy overwritten](bug-542-stopped-status-goes-by-sizes.md)
-- [543: a file could still be planted in an archive, behind a link](bug-543-planted-file-behind-a-link.md)
-- [560, 561: A follower that was paused went on in another history](bug-560-561-paused-follower-splices.md)
-- [562: an export that kept running across a restore signed two histories](bug-562-running-export-across-a-restore.md)
-- [563: an export from a copy of etcd put pins on the original's run](bug-563-export-from-a-copy-pins-the-original.md)
-- [564: a follower hung, in silence, on a cluster that had been restored](bug-564-follower-hangs-on-a-restored-cluster.md)
-- [580: A drain, or two new machines, ended the wait for a lone disk](bug-580-drain-ends-the-wait-for-a-disk.md)
-- [581: Among five or more, old disks and one absent one hid an epoch from `recover`](bug-581-old-disks-hide-an-epoch-among-five.md)
-- [582: Deleting a run from a restored backup also deleted what only the originals had](bug-582-deletion-on-a-backup.md)
-- [583: After a backup had been run, the original disks' later output was ignored](bug-583-originals-output-ignored.md)
-- [584: Repair took the room that had been kept for the graph](bug-584-repair-takes-the-last-room.md)
-- [585: `--retain` did not help once a feed had filled the disks](bug-585-retain-comes-too-late.md)
-- [586: A coded feed reopened short if two disks were lost while a third machine was away](bug-586-absent-member-uses-up-a-loss.md)
-- [587: An output with no feed stayed closed if its run was stopped as its disks were lost](bug-587-stopped-output-stays-closed.md)
-- [588: A fed run's output stayed short when the original disks returned one by one](bug-588-output-short-after-originals-return.md)
-- [589: Three runs filled the disks while nobody coordinated](bug-589-runs-share-the-last-room.md)
-- [590: `recover` on an empty etcd took in the run of a machine that had been tried out alone](bug-590-lone-machines-run-is-recovered.md)
-- [600: a head kept its place, whatever it lost, if its standby had lost anything](bug-600-lossy-standby-is-not-used.md)
-- [601: a receiver flagged what its standby had, while etcd stood still](bug-601-flags-while-nobody-coordinates.md)
-- [602: a true stream was refused for good over a path of 0.3 s](bug-602-true-stream-over-a-long-path.md)
-- [603: `feed --vdif` passed over a whole file, and exited 0](bug-603-feed-vdif-drops-a-file.md)
-- [604: a packet whose stamp was a little ahead took a true one's place](bug-604-stray-takes-a-true-packets-place.md)
-- [605: a station that sent for 3 s barred a new receiver for good](bug-605-passing-station-bars-a-receiver.md)
-- [606: `feed` as a source stayed behind the attendant's flags for good](bug-606-live-feed-source-never-returns.md)
-- [607: a lost machine had an antenna flagged whose recording `feed` was sending again](bug-607-recording-sent-by-feed-is-flagged.md)
-- [608: a standby that lost packets held up a drain for good](bug-608-lossy-standby-holds-up-a-drain.md)
-- [609: a source outlived a kill of every `tidelock`](bug-609-source-outlives-its-keeper.md)
-- [610: two kinds of stray VDIF frame were still logged](bug-610-vdif-stray-65-ahead.md)
-- [620: a replay through the same graph started its stages new, because a plugin had one more parameter](bug-620-new-parameter-makes-another-graph.md)
-- [621: a colleague could swap a graph's plugin, by copying an archive into a group's folder above it](bug-621-archive-in-a-groups-folder.md)
-- [622: a new folder whose etcd was killed as it made its files never started again](bug-622-half-made-etcd.md)
-- [623: a feed to a half-started copy of a cluster went into the original](bug-623-feed-to-a-half-started-copy.md)
-- [624: a follower still hung on a restored cluster that had once retired a machine](bug-624-forgotten-machine-strands-a-follower.md)
-- [660, 663: One small disk stopped a feed that was ahead of its graph](bug-660-663-one-small-disk-stops-a-feed.md)
-- [661: changing a receiver's command twice within 5 s lost samples](bug-661-command-changed-twice.md)
-- [662: a drain never ended while every receiver lost over 1 packet in 10](bug-662-heavy-loss-holds-up-a-drain.md)
-- [700: A run that had failed never computed lost output again](bug-700-failed-run-never-recomputes.md)
-- [701: A stopped copy of a node ended all checkpoints](bug-701-stopped-copy-ends-checkpoints.md)
-- [702: A passing read error deleted sound checkpoints](bug-702-read-error-deletes-checkpoints.md)
-- [703: One machine's lack of memory failed the whole run](bug-703-short-machine-fails-the-run.md)
-- [704: A repair rested for ever on a disk with under 64 MiB free](bug-704-repair-rests-on-a-small-disk.md)
-- [705: the status of a stopped folder had old peaks for the links of a lost machine](bug-705-stopped-folder-less-a-machine-forgets-peaks.md)
-- [706: A machine with too little memory for a snapshot's copy ended all checkpoints](bug-706-small-keeper-ends-checkpoints.md)
-- [707: An output that was closed, and a checkpoint just beyond its known end, waited for each other](bug-707-closed-output-bars-its-checkpoint.md)
-- [708: A run that was given fewer rounds while it computed lost output never ended](bug-708-fewer-rounds-while-recomputing.md)
-- [709: Four whole copies ended short if two disks were lost while a third machine was away](bug-709-four-whole-copies-end-short.md)
-- [710: Much scattered damage on one disk held its agent up for hours](bug-710-scattered-damage.md)
-- [711: Under barrier pacing an output caught up until more input came](bug-711-barrier-catches-up-for-ever.md)
-- [712: One absent disk holds the runs up after `recover`, if other machines have restarted](bug-712-one-absent-disk-holds-a-recovery-up.md) **(open)**
-- [720: the attendant and `operate` took their counts from the latest run](bug-720-attendant-follows-another-run.md)
-- [721: a plugin's parameter `start` was taken for the time of round 0](bug-721-a-stages-start-is-taken-for-utc.md)
-- [722: `ms` took the output of a graph that had been edited by hand for that of the original](bug-722-ms-takes-an-edited-graph.md)
-- [723: a rate for all antennas got round the check of 2%](bug-723-rate-for-all.md)
-- [724: Python's `Feed.acked` counted rounds that nobody had acknowledged](bug-724-python-feed-claims-rounds.md)
-- [725: a receiver's command that was changed again after 5 s, or was slow to start, lost samples](bug-725-command-changed-again.md)
-- [726: clipping was not seen in 4-bit VDIF of many channels](bug-726-clipping-in-many-channels.md)
-- [727: `reference` put what a stage printed among the frames](bug-727-reference-mixes-in-text.md)
-- [728: parts of SPEAD heaps from two groups were joined](bug-728-heaps-of-two-groups.md)
-- [729: `--other-code` could not start from a correlator's checkpoint of an earlier version](bug-729-other-code-refuses-older-checkpoints.md)
-- [730: a lost machine had a VDIF recording flagged](bug-730-vdif-recording-is-flagged.md)
-- [731: receivers refused a night that was submitted again after its start, before any round was logged](bug-731-resubmitted-night-is-early.md)
-- [732: of two packets running with wrong stamps, the first took a true packet's place](bug-732-two-strays-running.md)
-- [733: a VDIF frame too many, stamped under 64 ahead, took a true frame's place](bug-733-vdif-frame-too-many.md)
-- [734: a silent antenna was never flagged while the other feeds waited for the graph](bug-734-silent-antenna-beside-full-disks.md)
-- [735: an antenna whose packets came 3 s later than the others' was flagged for good, once it had been silent](bug-735-late-antenna-never-returns.md)
-- [736: a new standby took another station while the feed's own was silent, and was given the head](bug-736-new-standby-takes-another-station.md)
-- [737: `feed` as a standby was called warm if its standard error was redirected](bug-737-redirected-feed-is-called-warm.md)
-- [738: 10 s of true packets were thrown away after a jump on a long path](bug-738-doubted-packets-are-thrown-away.md)
-- [739: part of a source outlived its keeper, if that was killed](bug-739-source-outlives-a-killed-keeper.md)
-- [740: A deletion in a restored backup still erased what only the originals had](bug-740-deletion-in-a-backup-again.md)
-- [741: If a backup's machines booted one by one, the originals' later output was ignored](bug-741-late-boot-of-a-backup.md)
-- [742: `read` and `status` of a copy of etcd were answered by the original cluster](bug-742-reader-of-a-copy.md)
-- [743: a live run that was submitted again refused every time in UTC](bug-743-resubmission-ends-times.md)
-- [744: After a resubmission, an output with no feed caught up for ever](bug-744-resubmitted-output-catches-up-for-ever.md)
-- [745: a drain counted an agent that only coordinates](bug-745-drain-counts-a-coordinator.md)
-- [746: `pin` on a stopped folder trimmed the rounds that it was to keep](bug-746-pin-trims-its-span.md)
-- [747: `--retain` came too late for full disks if the output was large](bug-747-output-takes-the-checkpoints-room.md)
-- [748: The one original disk was ignored after a backup of the others had been run](bug-748-surviving-disk-after-a-partial-backup.md)
-- [749: A new copy was left to a nearly full machine, though another had room](bug-749-repair-waits-on-a-nearly-full-machine.md)
-- [750: one run's feed took the room that another run needed, and both stood for good](bug-750-feed-takes-another-runs-room.md)
-- [751: Lost output of a failed run kept `read` and `export` failing](bug-751-failed-runs-output.md)
-- [752: a drain waited for ever for a round that was lost](bug-752-drain-waits-for-lost-rounds.md)
-- [753: `run` without `--retain` trimmed once more, if its folder had lost etcd](bug-753-recovery-trims-before-the-new-retention.md)
-- [754: an etcd that had lost its data, and so its logins, was taken to be down](bug-754-empty-etcd-has-no-logins.md)
-- [755: an order to a copy of a cluster let a waiting feed go into the original](bug-755-order-releases-a-feed-to-the-original.md)
-- [756: a feed to a copy of a cluster made a detour into the original](bug-756-feed-detours-to-the-original.md)
-- [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
-- [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
-- [760: With only two of five or more machines up, input was acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md)
-- [761: If two agents that only coordinate are lost with etcd, no run takes input again](bug-761-absent-coordinators-bar-every-run.md) **(open)**
-- [762: Status was clean for three seconds after a third machine's return, though it had none of the open epoch](bug-762-clean-status-with-two-copies-of-three.md)
-- [763: `run` refused a folder that had lost its etcd and one machine's disk](bug-763-run-refuses-a-folder-with-a-new-disk.md)
-- [764: A late copy of an order undid the operator's next one](bug-764-late-copy-of-an-order-undoes-the-next.md)
-- [765: After 1,024 changes of coordinator within one epoch, a run forked without end](bug-765-a-thousand-coordinators-fork-a-run.md)
-- [766: A machine that cannot reach etcd does not learn of a new coordinator](bug-766-machine-cut-off-from-etcd-stays-down.md) **(open)**
-- [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
-- [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
-- [777: A recovery took back the trim of an output](bug-777-recovery-takes-back-a-trim.md)
-- [778: a capture of two stations that was resumed went on with the other one](bug-778-resumed-capture-takes-another-station.md)
-- [779: `--until` flagged nothing if all of a capture had been logged already](bug-779-until-is-ignored-by-a-resumed-capture.md)
-- [780: One second of VDIF behind VTP's serial numbers was called malformed, and flagged](bug-780-vtp-loses-one-second.md)
-- [781: a capture that began just beyond `--max-gap` was partly flagged](bug-781-refused-start-grows-into-belief.md)
-- [782: two SPEAD streams with one digitiser's number were mixed](bug-782-spead-of-two-ports-is-mixed.md)
-- [783: A Python cluster that was named by a relative path became another after `chdir`](bug-783-python-cluster-follows-chdir.md)
-- [784: a change of command lost samples if the packets came in bursts](bug-784-command-change-between-bursts.md)
-- [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bug-785-interrupted-ms-is-unreadable.md)
-- [786: A capture is left out after an outage, if its path has become shorter](bug-786-capture-is-dropped-after-an-outage.md) **(open)**
-- [787: `receive` exited 0 for a capture of which the feed had no sample](bug-787-unlogged-capture-exits-0.md)
-- [788: No alert held while etcd was down and the last coordinator lived](bug-788-no-alert-while-etcd-is-down.md)
-- [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bug-789-cut-off-standby-stays-warm.md)
-- [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
-- [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
-- [792: Machines that are cut off with a whole graph can save more than the rest know of](bug-792-cut-off-machines-save-beyond-the-ceiling.md) **(open)**
-- [793: After a power cut a feed may wait for machines that stay off](bug-793-feed-waits-after-a-power-cut.md) **(open)**
-- [794: A plain `read` that is cut off from a log's head cannot end](bug-794-read-cut-off-from-the-head.md) **(open)**
-- [795: While old output is computed again, no new output is](bug-795-old-output-holds-up-new.md) **(open)**
-- [796: `--other-code` forgot the orders that a correlator's replay had been handed](bug-796-other-code-forgets-a-replays-orders.md)
-- [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
-- [801: a receiver that started while its antenna was silent took another sender that gave the same station](bug-801-new-standby-takes-another-sender.md)
-- [802: After `forget` of a former coordinator's disk, other bytes were acknowledged for saved rounds](bug-802-former-coordinator-is-given-up.md)
-- [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bug-810-lost-output-beyond-a-crash.md)
-- [811: A run whose checkpoint did not fit its disks stood for good](bug-811-checkpoint-that-never-fits.md)
-- [812: A disk that was left out for a while can bring back input that was never acknowledged](bug-812-unmounted-disk-brings-a-fork.md) **(open)**
-- [813: A stage that lacked memory on every machine was tried for ever](bug-813-stage-short-everywhere.md)
-- [814: The repair of a stopped run took the room that it needed to resume](bug-814-repair-fills-a-stopped-runs-disks.md)
-- [815: An output with no feed caught up for ever if its rate was changed just as its disks were lost](bug-815-new-rate-as-disks-are-lost.md)
-- [816: A stage that lacked memory everywhere was still tried for ever, if another part of the graph moved on](bug-816-stage-short-beside-another-part.md)
-- [817: A small output was trimmed past the last checkpoint, and the run could not be exported](bug-817-output-trimmed-past-its-checkpoint.md)
-- [818: An export of a whole run started late while the machines with its first checkpoints were away](bug-818-export-starts-late.md)
-- [819: After an upgrade, a replay through a correlator's own file started its stages new](bug-819-replay-after-an-upgrade-starts-new.md)
-- [820: A plugin that declared one more parameter changed the correlator's label](bug-820-plugin-changes-the-label.md)
-- [821: On an etcd that had just come back empty, `stop` exited 0 and stopped nothing](bug-821-stop-on-an-empty-etcd.md)
-- [822: With a large state, a pin did not keep the checkpoint before its span](bug-822-pin-keeps-no-checkpoint.md)
-- [823: `export --from` refused a span that had a checkpoint, because of its own pin](bug-823-export-refused-by-its-own-pin.md)
-- [824: A pin that was made while its checkpoint's holders were off gave that checkpoint up](bug-824-pin-made-while-holders-are-off.md)
-- [825: A run that was submitted `--like` a correlator's replay obeyed the old night's orders](bug-825-like-a-replay-keeps-old-orders.md)
-- [826: A span of a correlator's archive could not be audited with any other parameter](bug-826-correlators-archive-takes-no-other-parameters.md)
-- [830: another station's clipping had a feed's own samples flagged](bug-830-foreign-clipping.md)
-- [831: a standby that saw the stream come from another address was never warm](bug-831-standby-sees-another-address.md)
-- [832: a second lost machine in one silence let another station in](bug-832-told-stream-is-not-passed-on.md)
-- [833: one stray packet at the standby made the head leave out the true stream](bug-833-stray-at-the-standby.md)
-- [834: the slower of two receivers logged flags in place of samples](bug-834-slow-receiver-flags.md)
-- [835: a majority of senders that were cut off just after flags of their own were flagged](bug-835-paused-majority-is-flagged.md)
-- [836: part of a source outlived its agent, if its keeper was killed at the same moment](bug-836-source-outlives-agent-and-keeper.md)
-- [837: two receivers that began together could follow different stations](bug-837-receivers-begin-together.md)
-- [838: a digitiser that came back under another address was refused for good](bug-838-new-address-is-refused.md)
-- [839: Another sender that gives the feed's station is logged, if it was never heard beside the feed's own](bug-839-unheard-sender-passes-for-the-antenna.md) **(open)**
-- [840: Nine or more packets of another station, before the antenna's first, take the feed](bug-840-nine-strays-first-take-the-feed.md) **(open)**
-- [841: a source that had left both its session and its environment outlived its agent and keeper](bug-841-source-that-is-a-daemon-lives-on.md)
-- [850: the status of a stopped folder had too few flagged rounds](bug-850-stopped-folder-forgets-flagged-rounds.md)
-- [851: a copy of etcd from before a recovery showed the original's status](bug-851-copy-of-a-recovered-cluster.md)
-- [852: with a full etcd and a dead coordinator nothing could be read](bug-852-no-reads-with-a-full-etcd.md)
-- [853: `audit --other-code` called an upgraded correlator different](bug-853-other-code-differs-in-the-label.md)
-- [854: Python's `LocalCluster` trimmed a span before it could be pinned](bug-854-python-cluster-trims-before-the-pin.md)
-- [855: a feed to a copy of etcd from before a recovery went into the original](bug-855-feed-to-a-copy-of-a-recovered-cluster.md)
-- [856: A coded feed waited for absent members, over a last batch that could not have been acknowledged](bug-856-two-members-wait-over-an-unmarked-batch.md)
-- [857: Among five machines, `import` could end with its checkpoint on two disks](bug-857-import-among-five-ends-with-two-copies.md)
-- [858: `drain` exited 1 over lost rounds that the machine never had](bug-858-drain-gives-up-over-rounds-that-it-never-had.md)
-- [859: Just after `recover`, a status could be of no run, with no counts](bug-859-status-across-the-end-of-a-recovery.md)
-- [860: A damaged file of marks can hold a coded feed up after a power cut](bug-860-damaged-marks-hold-a-coded-feed-up.md) **(open)**
-- [861: Output that one original disk brings back counts as saved before it has a second copy](bug-861-returning-disk-counts-as-saved-at-once.md) **(open)**
-- [880: one stray packet at the head, before the digitiser began, barred the true station for good](bug-880-stray-at-the-head.md)
-- [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
-- [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)
-- [883: A large checkpoint took the last room, and a run that would have fitted stood for good](bug-883-checkpoint-takes-the-logs-last-room.md)
-- [884: A capture that was given again logged a station that began after the feed's end](bug-884-resumed-capture-takes-a-later-station.md)
-- [885: Pinned output that lost every copy was not computed again, if the pin had no record](bug-885-pin-with-no-record-is-not-recomputed.md)
-- [886: An export of a run with no record in its retained rounds did not name those that it left out](bug-886-export-with-no-record-names-nothing.md)
-- [887: On an empty etcd with no agent up, a command with no `--run` says that there is no observation](bug-887-read-on-an-empty-etcd-says-no-observation.md) **(open)**
-- [891: A coordinator that could send but not hear sometimes stopped the graph for 0.7 s](bug-891-deaf-coordinator-is-replaced-late.md)
-- [892: The simulator's referee failed on a fork that the cluster had just dropped](bug-892-referee-asks-for-a-dropped-fork.md)
-- [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bug-900-checkpoint-on-two-disks-stands-in-for-input.md)
-- [901: A fork's feed stayed closed for ever, though every disk was there](bug-901-fork-stays-closed.md)
-- [902: The status of a stopped folder counted rounds that were never acknowledged](bug-902-stopped-folder-counts-unacknowledged-rounds.md)
-- [903: `status --dir` refused a folder whose first `run` had been killed](bug-903-no-status-of-a-killed-first-run.md)
-- [904: A drain deleted the third copy of input while other machines were away](bug-904-drain-deletes-the-third-copy.md)
-- [905: The room that was set aside for checkpoints stopped a run that would have fitted](bug-905-reserve-stops-a-run-that-fits.md)
-- [906: No room is set aside on a disk that another program fills while no log is written](bug-906-no-room-set-aside-on-a-disk-filled-at-once.md) **(open)**
-- [907: Agents that shared a disk each set room aside, until none could write a log](bug-907-agents-on-one-disk-starve-each-other.md)
-- [908: A deaf standby that was cut off from a sound head had that set aside, and samples were lost](bug-908-deaf-standby-puts-the-head-out.md)
-- [909: No alert held while etcd was full](bug-909-no-alert-while-etcd-is-full.md)
-- [910: Several small snapshots took the last room, as one large one had](bug-910-small-checkpoints-take-the-logs-last-room.md)
-- [911: On small disks, a graph that races to catch up can leave no room for its next checkpoint](bug-911-kept-checkpoints-take-the-next-ones-room.md) **(open)**
-- [912: a sender's other polarisation stood in for the feed's, after both had sent one idle pattern](bug-912-idle-pattern-makes-two-streams-one.md)
-- [913: A standby that was cut off from the head was called warm until its hold was full](bug-913-standby-with-a-nearly-full-hold-is-warm.md)
-- [914: The first snapshot of a large checkpoint passed for a small one, and took the logs' last room](bug-914-first-snapshot-passes-for-small.md)
-- [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bug-915-copy-made-while-etcd-is-down.md)
-- [916: one stray packet before the digitiser began barred the true station at every receiver](bug-916-stray-at-both-receivers.md)
-- [917: a majority of receivers that were paused just after an invalid frame were flagged](bug-917-majority-paused-after-invalid-frames.md)
-- [918: two VDIF streams of one sender and station were mixed](bug-918-vdif-of-two-ports-is-mixed.md)
-- [919: the slower of two receivers flagged a clean frame after 2 s of saturation](bug-919-slow-receiver-flags-after-saturation.md)
-- [920: another station was logged as the feed's, after all its receivers had started again in a silence](bug-920-station-is-forgotten.md)
-- [921: a lost machine had a recording flagged, if `receive --pcap` or `vdif` read it](bug-921-lost-machine-flags-a-capture.md)
-- [922: a capture was dropped from where its host's clock had been set back](bug-922-capture-with-a-clock-set-back.md)
-- [923: `receive --pcap` exited 0 with most of its capture unlogged](bug-923-receive-exits-0-half-way.md)
-- [924: a change of command ended a user's own receiver and its standby together](bug-924-own-receivers-restart-together.md)
-- [925: a reader of a copy printed the original's rounds, after that one's etcd and coordinator had paused](bug-925-reader-of-a-copy-believes-orphans.md)
-- [926: one stage's flush-to-zero changed another's bytes in `reference` and in an archive's audit](bug-926-flush-to-zero-changes-another-stage.md)
-- [927: a new attendant flagged a paused majority, if their earlier rounds had been trimmed](bug-927-new-attendant-with-a-short-retention.md)
-- [928: With only two of five or more machines up, no new input is taken](bug-928-two-of-five-take-no-input.md) **(open)**
-- [929: the coordinator could crash when a disk's plan named machines that it did not know](bug-929-coordinator-crashes-at-a-new-machine.md)
-- [930: an outage in a stream's first half second gave the feed to another station](bug-930-early-outage-gives-the-feed-away.md)
-- [931: a sender's other polarisation, first heard in a gap, became the feed's stream](bug-931-other-polarisation-in-a-gap.md)
-- [932: a capture was dropped after its clock had been set back and its stream then turned to another address](bug-932-clock-step-and-a-new-address.md)
-- [933: a change of command lost samples if `receive` came after a slow step](bug-933-slow-start-passes-for-mute.md)
-- [935: An old disk was believed by `recover` if its machine had served for a moment](bug-935-served-once-counts-as-never-restarted.md)
-- [936: An old disk was believed by `recover` before the closed runs had been checked](bug-936-old-disk-believed-before-closed-runs-are-checked.md)
-- [937: `export` signed half of a run as the whole, after a recovery](bug-937-export-of-a-done-run-ends-too-early.md)
-- [938: A stage that lacked memory everywhere was tried again and again, while another part crept on behind it](bug-938-short-stage-ahead-of-a-slow-part.md)
-- [939: tens of thousands of scattered rounds, lost from every copy of a feed, held each coordinator up in turn](bug-939-scattered-loss-holds-the-coordinator.md)
-- [940: A run whose large output was trimmed past its last checkpoint could not be exported](bug-940-large-output-past-its-checkpoint-is-not-exported.md)
-- [941: `export` wrote outside the archive, through a link](bug-941-export-writes-through-links.md)
-- [942: A cluster that was broken into got its plugin trusted, and run beside the signing key](bug-942-link-makes-a-plugin-trusted.md)
-- [943: a run with `--retain` stood when exactly two of five disks had room](bug-943-third-checkpoint-copy-is-never-asked-for.md)
-- [944: the checker could report wrong bytes that were right](bug-944-checker-counts-a-negative-sending.md)
-- [945: another station at the start of a second capture cost the antenna's samples](bug-945-strays-flag-the-start-of-a-capture.md)
-- [946: a resumed capture went on with another station, if that was ahead or lasted longer](bug-946-resumed-capture-takes-the-station-ahead.md)
-- [947: four wrong stamps in a night barred one of a SPEAD stream's addresses](bug-947-dealt-heaps-are-barred-by-four-stamps.md)
-- [948: A second SPEAD stream with the same digitiser's number is logged for a moment, if it is ahead](bug-948-spead-ahead-is-mixed-in.md) **(open)**
-- [949: with the feed at `--until`, a capture that it lacked exited 0](bug-949-until-hides-an-unlogged-capture.md)
-- [950: a change of command to where the packets had been turned lost 10 s more](bug-950-change-to-a-new-address-waits.md)
-- [951: one stray from the future made a capture that was logged already exit 2](bug-951-one-stray-fails-a-logged-capture.md)
-- [952: a capture whose clock was ahead had stamps that jumped believed](bug-952-capture-believes-stamps-that-jump.md)
-- [953: A source under `su -` outlives its agent and keeper, if those are killed together](bug-953-source-under-su-lives-on.md) **(open)**
-- [954: A second change of command, just before the first one's 30 s were over, lost samples](bug-954-second-change-gets-no-time.md)
-- [955: The simulator took a rightful refusal for a wrong one](bug-955-referee-misses-a-wait-for-a-disk.md)
-- [956: A file of marks that could not be read counted as having none](bug-956-unreadable-marks-count-as-none.md)
-- [957: Kept checkpoints that could not be read when a run was opened stayed unknown](bug-957-records-unreadable-at-a-start.md)
-- [963: A run with `--retain` could take no checkpoint on full disks, and stood for good](bug-963-no-checkpoint-on-full-disks.md)
-- [964: Two outputs filled the disks before any log had a whole file to trim](bug-964-outputs-share-one-file-of-room.md)
-- [965: A log on two full disks left out the third machine, which had room](bug-965-full-pair-leaves-out-the-third-machine.md)
-- [966: The repair of last copies took the last room, and the run stood for good](bug-966-last-copies-take-the-last-room.md)
-- [967: A write that waited for room kept its replica from being trimmed](bug-967-waiting-write-blocks-trimming.md)
-- [968: A checkpoint of over 2 MiB has no room on disks that are wholly full](bug-968-large-checkpoint-has-no-room-on-full-disks.md) **(open)**
-- [971: the tests' lab could give etcd one port twice](bug-971-lab-gives-one-port-twice.md)
-- [972: a read of copies with much scattered damage shook hands at every gap](bug-972-a-handshake-at-every-gap.md)
-- [973: on slow disks `import` could end before its first checkpoint was on any](bug-973-import-ends-before-its-checkpoint-is-on-disk.md)
-- [981: an antenna that ended early in a shared recording was never flagged](bug-981-antenna-that-ends-early-is-never-flagged.md)
-- [982: a capture of two interfaces lost packets](bug-982-capture-of-two-interfaces.md)
-- [983: some streams that had been heard beside a feed's own were still logged after a restart](bug-983-rivals-that-were-not-barred.md)
-- [984: a command that was replaced before it had printed went on, and its frames were logged](bug-984-replaced-command-goes-on.md)
-- [985: a change from `receive` to a receiver that says nothing of its warmth lost samples](bug-985-change-to-a-mute-receiver.md)
-- [986: a few stray packets before the digitiser began still barred the true station](bug-986-stray-burst-bars-the-station.md)
-- [987: one stream that was sent to two addresses, or turned to another, was flagged](bug-987-one-stream-at-two-addresses.md)
-- [988: a new attendant flagged a paused majority whose last second had been invalid](bug-988-new-attendant-after-invalid-frames.md)
-- [989: `receive --pcap` exited 0 after SIGTERM, with most of its capture unlogged](bug-989-interrupted-capture-exits-0.md)
-- [990: a source that had cleared its environment outlived its agent and keeper](bug-990-source-without-an-environment.md)
-- [991: after a stream had been turned to another address, its sender's other polarisation was mixed in](bug-991-third-address-after-a-turn.md)
-- [992: a sender's other polarisation, first heard in a long silence, was logged as the feed's](bug-992-other-polarisation-in-a-long-silence.md)
-- [993: A VDIF stream that is turned to another address, with no overlap, is left out](bug-993-turned-stream-is-left-out.md) **(open)**
-- [994: a sender's other polarisation stood in for the feed's, after both had been muted](bug-994-muted-streams-agree.md)
-- [995: A capture that was given again logged another host with the feed's station](bug-995-resumed-capture-takes-another-sender.md)
-- [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bug-996-fork-takes-a-pin-on-rounds-to-come.md)
-- [997: A fork takes a pin along if the run has trimmed the start of its span](bug-997-pin-whose-start-was-trimmed-is-dropped.md) **(open)**
-- [998: A capture that is given again may log its sender's other stream](bug-998-resumed-capture-takes-another-address.md) **(open)**
+- [101: after `recover`, a finished run showed its nodes at round 0](bugs/101-finished-run-at-round-0.md)
+- [102: `status --json` had no `redone`](bugs/102-status-lacks-redone.md)
+- [103: An output with no feed caught up for ever after two disks were replaced](bugs/103-output-catches-up-for-ever.md)
+- [104: a warm standby was dropped for a cold one](bugs/104-warm-standby-dropped.md)
+- [105: before `recover`, `unpin` denied that a pin exists](bugs/105-unpin-before-recover.md)
+- [106: after a restored snapshot, a run with `--retain` never computed again](bugs/106-no-checkpoint-after-a-recovery.md)
+- [107: An agent exited as if its disk had failed, when a fork was deleted](bugs/107-write-into-a-deleted-fork.md)
+- [108: `recover` did not put back a graph that etcd had lost](bugs/108-graph-not-put-back.md)
+- [120: A returning or drained machine deleted the last sound copy](bugs/120-last-sound-copy-deleted.md)
+- [121: the original disks were ignored after a backup had been run](bugs/121-original-disks-after-a-backup.md)
+- [122: a deletion in one history removed rounds that another saved later](bugs/122-deletion-took-later-rounds.md)
+- [123: `recover` believed an old disk](bugs/123-recover-trusts-an-old-disk.md)
+- [124: `read --dir` of a stopped cluster exited 0 with rounds missing](bugs/124-stopped-folder-reads-short.md)
+- [125: beside 32 live runs, an ended run was never read, mended or deleted](bugs/125-ended-run-never-opened.md)
+- [126: A deleted file of a log left status clean](bugs/126-deleted-log-file.md)
+- [127: a stage that stuck in `state()` or its constructor was never restarted](bugs/127-stage-stuck-outside-step.md)
+- [128: one machine that was short of memory stalled the run for good](bugs/128-one-short-machine-stalls-the-run.md)
+- [129: a coordinator with a slow card blamed sound machines](bugs/129-slow-card-on-the-coordinator.md)
+- [130: A log stalled if etcd died during a drain](bugs/130-drain-stalls-a-log-without-etcd.md)
+- [131: An output stayed in doubt after every disk was back](bugs/131-output-in-doubt-for-ever.md)
+- [150: a source that a signal had stopped was never replaced](bugs/150-frozen-source.md)
+- [151: a head that got no packets was kept, while its standby got them all](bugs/151-deaf-head-is-kept.md)
+- [152: a standby that got no packets stayed warm](bugs/152-deaf-standby-stays-warm.md)
+- [153: draining a head and its standby together lost samples](bugs/153-draining-a-head-and-its-standby.md)
+- [154: losing etcd killed the receiver and its standby together](bugs/154-recovery-kills-receivers.md)
+- [155: the attendant was not restarted near a run's end](bugs/155-attendant-is-not-restarted.md)
+- [156: `feed` as a standby was called warm](bugs/156-feed-as-standby.md)
+- [157: a source under `timeout` outlived its agent](bugs/157-source-outlives-its-agent.md)
+- [159: resuming with another recording spliced two nights together](bugs/159-another-recording-is-spliced-in.md)
+- [160: a graph of over 350,000 links aborted every agent, again after each restart](bugs/160-many-links-abort-every-agent.md)
+- [161: a folder of the last version was taken for empty](bugs/161-versions-not-raised.md)
+- [162: `flagged` fell to 0 when etcd was lost](bugs/162-flagged-rounds-forgotten.md)
+- [170: the disk of a machine that had run alone suspended a healthy cluster](bugs/170-disk-of-a-lone-machine.md)
+- [171: a recovery gave up pinned rounds that another history had trimmed](bugs/171-pin-lost-to-a-stale-history.md)
+- [172: `recover` after the cluster's key in etcd was deleted made every agent exit](bugs/172-deleted-cluster-key.md)
+- [173: a coordinator that restarted during `recover` barred every run](bugs/173-new-coordinator-in-a-recovery.md)
+- [174: `recover` undid a drain's release](bugs/174-recovery-undoes-a-release.md)
+- [175: a fork took its orders with it](bugs/175-a-forks-orders.md)
+- [176: An output that was sealed in a recovery ignored its disks when they came back](bugs/176-sealed-output-ignores-returning-disks.md)
+- [177: a guessed end barred a run though every disk was back](bugs/177-guessed-end-never-cleared.md)
+- [178: A run that takes no more input never computed lost output again](bugs/178-barred-run-never-mended.md)
+- [179: a fork was deleted after it had been fed, and a deleted run came back](bugs/179-forks-left-over.md)
+- [190, 210: One machine answered for several members of a quorum](bugs/190-210-one-address-counts-twice.md)
+- [191: resuming one run at a very low rate stopped every run](bugs/191-slow-resumption-stops-every-run.md)
+- [192: two slow rounds in a row rewound for ever](bugs/192-two-slow-rounds-rewind-for-ever.md)
+- [193: large frames never crossed a slow network](bugs/193-large-frames-on-a-slow-network.md)
+- [194: a rewind waited for memory that the run's own nodes held](bugs/194-rewind-waits-for-its-own-memory.md)
+- [196: A member that had received nothing counted as a copy](bugs/196-member-with-no-copy.md)
+- [197: A feed that got ahead filled the disks, and a run with `--retain` never moved again](bugs/197-feed-ahead-fills-the-disks.md)
+- [198: thousands of outputs were slow to get going, or never did](bugs/198-thousands-of-outputs.md)
+- [212: a file planted in a signed archive passed `audit`, and `check` then ran it](bugs/212-planted-file-in-an-archive.md)
+- [213: `export` ran the cluster's plugins beside the signing key](bugs/213-export-runs-the-clusters-code.md)
+- [214: a local user with no key could run a command as the cluster](bugs/214-local-user-takes-over.md)
+- [215, 216: `run --dir` obeyed a folder that another user had left, and any user could read a stopped one](bugs/215-216-folders-of-other-users.md)
+- [217: the read-only key could move a feed's head, and so rewind a run](bugs/217-reader-moves-a-head.md)
+- [230: `import` exited 0 with part of a feed missing](bugs/230-import-drops-the-end-of-a-feed.md)
+- [231: a long export was signed, and could not be opened](bugs/231-long-export-cannot-be-opened.md)
+- [232: `audit`, `replay` and `import --dir` waited for ever when the folder's cluster ended](bugs/232-commands-outlive-the-folders-cluster.md)
+- [233, 234: commands on a copy of a folder acted on the running original](bugs/233-copy-acts-on-the-original.md)
+- [235, 100: the status of a stopped folder was old, and falsely clean](bugs/235-status-of-a-stopped-folder.md)
+- [236: the audit of an archive's span said `identical` of frames that differ](bugs/236-archive-span-identical.md)
+- [237: a pin on a replay was confirmed, and kept no input](bugs/237-pin-of-a-replay.md)
+- [238: a replay never got past a lost checkpoint](bugs/238-replay-and-a-lost-checkpoint.md)
+- [239: `--retain 010000` kept 4,096 rounds](bugs/239-leading-zeros-are-octal.md)
+- [240, 275: an audit took far longer than promised](bugs/240-275-audits-crawl.md)
+- [241: a replay through another graph started too late for its longer paths](bugs/241-replay-starts-too-late.md)
+- [242: `read --dir` never returned on a cluster that had only imports](bugs/242-read-hangs-with-no-latest-run.md)
+- [243: a short import of a graph with no feed often could not be audited](bugs/243-import-forgets-its-checkpoint.md)
+- [244: `run` aborted when standard error could not be written](bugs/244-messages-end-the-run.md)
+- [250: a replay with a re-sorted layout corrected the wrong antenna](bugs/250-replay-corrects-the-wrong-antenna.md)
+- [251: `--flag-silent` never fired when sources printed frames](bugs/251-flag-silent-with-printing-sources.md)
+- [252: `feed --vdif` died when its flagged antenna returned](bugs/252-feed-vdif-dies.md)
+- [253: stamps that stepped back were dropped without a word](bugs/253-stamps-that-step-back.md)
+- [254: another station took a feed over after a second of silence](bugs/254-another-station-takes-over.md)
+- [255: `operate` exited 0 with orders that it had not logged](bugs/255-operate-drops-orders.md)
+- [256: clipping of 4-bit samples was not seen](bugs/256-clipped-4-bit-samples.md)
+- [257: `rate=` counted from the wrong moment](bugs/257-rate-counts-from-the-wrong-moment.md)
+- [258: an order beyond 8,192 waiting was confirmed, and dropped](bugs/258-confirmed-order-is-dropped.md)
+- [259: a replay's first whole integration differed from the run's](bugs/259-first-integration-of-a-replay.md)
+- [260: stamps that jumped ahead were believed after a delay](bugs/260-stamps-that-jump-ahead.md)
+- [261: `receive` logged nothing over a round trip of 280 ms](bugs/261-receive-over-a-long-link.md)
+- [262: after an outage of over a minute, receivers refused every packet for hours](bugs/262-receivers-refuse-after-an-outage.md)
+- [263: small packets shortened `--hold`](bugs/263-small-packets-shorten-the-hold.md)
+- [270: a follower ended short just after etcd was put back](bugs/270-follower-ends-short.md)
+- [271: a command got no answer](bugs/271-pin-gets-no-answer.md)
+- [272: a trim was undone by a recovery](bugs/272-trim-undone.md)
+- [273: after a rewind, one slow card held a run up for good](bugs/273-slow-card-after-a-rewind.md)
+- [274: On a busy host a third copy is made more slowly than a fast run writes](bugs/274-repair-of-a-last-copy-is-throttled.md) **(open)**
+- [276: `peak` and `saved` went back after `recover`](bugs/276-counts-go-back-after-a-recovery.md)
+- [277: With a thousand logs, mending kept an agent from all else](bugs/277-many-logs-keep-an-agent-busy.md)
+- [300: Two old disks ended a feed while the third machine was booting](bugs/300-two-old-disks-and-a-slow-boot.md)
+- [301: A long `--retain` stopped a feed on empty disks](bugs/301-long-retention-stalls-a-feed.md)
+- [302: A feed filled the disks while nobody coordinated](bugs/302-feed-fills-the-disks-without-a-coordinator.md)
+- [304: a stopped folder showed a second run's peaks and rounds as 0](bugs/304-stopped-folder-forgets-counts.md)
+- [305: One old disk and one absent one hid a whole epoch from `recover`](bugs/305-old-disk-hides-an-epoch.md)
+- [307: A drained head opened epoch after epoch](bugs/307-drained-head-opens-epochs.md)
+- [308: the status of a stopped folder lowered `restarts`](bugs/308-stopped-folder-lowers-restarts.md)
+- [309: `recover` exited 2 if a run was deleted while it reported](bugs/309-recover-exits-2.md)
+- [310: A fork with no input of its own never went](bugs/310-needless-fork-never-goes.md)
+- [311: the follower of a feed gave up when `run` was merely restarted](bugs/311-follower-of-a-feed-refused.md)
+- [312: the status of a stopped folder had one restart too few for the nodes of a lost machine](bugs/312-lost-folder-lowers-restarts.md)
+- [313: the graph stands still if three machines take every copy of its checkpoint along](bugs/313-three-machines-take-the-checkpoint-along.md) **(open)**
+- [320: On five machines with one down, acknowledged input did not survive the loss of two](bugs/320-five-machines-with-one-down.md)
+- [321: A run was forked though one version could stand in for both](bugs/321-fork-of-a-run-with-the-same-input.md)
+- [322: A machine's own disk was refused as another cluster's](bugs/322-own-disk-taken-for-a-strangers.md)
+- [323: Two more ways for a guessed end to bar a run though every disk was back](bugs/323-guessed-end-outlasts-the-disks-return.md)
+- [324: A guessed end made a fork of the run's own past, which could not be read](bugs/324-a-guess-forks-the-past.md)
+- [325: A trim hid that another version had other input](bugs/325-trim-hides-other-input.md)
+- [326: An agent that was given a copy of etcd joined the original cluster](bugs/326-agents-of-a-copy-call-the-original.md)
+- [327: An agent refused a newly mounted tmpfs as its folder](bugs/327-new-tmpfs-is-refused.md)
+- [340: of three resumptions, the shorter retention could win](bugs/340-shorter-retention-won.md)
+- [360: `vdif` believed the stamps of frames that are marked invalid](bugs/360-stamps-of-invalid-frames.md)
+- [361: the discovery tutorial's pulse was 50 ms late](bugs/361-tutorials-pulse-is-late.md)
+- [362: opposite rates on two antennas each passed the check of 2%](bugs/362-opposite-rates.md)
+- [363: a head that lost packets was kept, while its standby got them all](bugs/363-head-that-loses-packets.md)
+- [364: a standby that prints frames was called warm](bugs/364-source-that-prints-is-called-warm.md)
+- [365 and 504: a receiver that was started again took another station's stream](bugs/365-504-new-receiver-takes-another-station.md)
+- [366: with 4 or 8 channels a baseline lost up to 9% of its flux](bugs/366-few-channels-lose-flux.md)
+- [367: changing a receiver's command lost samples, in spite of a standby](bugs/367-new-command-loses-samples.md)
+- [368: a drain, or a head's going home, lost samples if the feed had no standby](bugs/368-planned-move-loses-samples.md)
+- [369: a few packets that only the standby got were logged as flags](bugs/369-lone-packet-at-the-head.md)
+- [381: a stranger at a dead agent's port could end `tidelock run`](bugs/381-stranger-ends-the-run.md)
+- [382, 540: a file that anybody could leave in /tmp kept sources from starting](bugs/382-540-file-in-tmp-drops-sources.md)
+- [383: an ended run that full disks had kept unsound was not mended once there was room](bugs/383-unsound-run-not-tried-again.md)
+- [384: `forget` exited 2, though it had taken effect](bugs/384-forget-exits-2.md)
+- [385: a replay that had ended said that somebody had stopped it](bugs/385-ended-replay-says-stopped.md)
+- [400: the readers' certificate was accepted on etcd's peer port](bugs/400-client-passes-for-etcd-member.md)
+- [401: a cluster could have `export` write outside the archive](bugs/401-export-writes-outside-the-archive.md)
+- [420: the simulator called the refusal of a disk that had run alone a failure](bugs/420-simulator-forbids-a-strangers-refusal.md)
+- [421: a former holder was listed and struck off again for ever](bugs/421-former-holder-listed-for-ever.md)
+- [440: on a busy host, trimming outran an export's pin](bugs/440-trimming-outruns-an-exports-pin.md)
+- [441: with one machine left, no order was carried out](bugs/441-orders-to-a-lone-machine.md)
+- [442: a sick machine was set aside late, or taken back too soon](bugs/442-sick-machines-found-late.md)
+- [500: a lost machine had a recording's antenna flagged](bugs/500-lost-machine-flags-a-recording.md)
+- [501: a source that prints frames never came back once it was flagged](bugs/501-printing-source-never-returns.md)
+- [502: real VDIF was reckoned to run at twice its rate](bugs/502-real-vdif-at-twice-its-rate.md)
+- [505: the second file of a stream was logged in the wrong rounds](bugs/505-second-capture-in-wrong-rounds.md)
+- [506: a forked Python worker kept a closed cluster's folder locked](bugs/506-forked-worker-keeps-the-lock.md)
+- [507: a VDIF frame with a damaged stamp took a true frame's place](bugs/507-vdif-stray-takes-a-true-frames-place.md)
+- [508: a true stream was refused for good after a queue was lost](bugs/508-true-stream-refused.md)
+- [509: `feed --vdif` refused an antenna that was dead when the night began](bugs/509-antenna-that-starts-late.md)
+- [510: a delay beyond `--spare-delay` was confirmed, and flagged the antenna](bugs/510-delay-beyond-the-ring.md)
+- [520: a follower went on in a folder that had been put back from a backup](bugs/520-follower-splices-a-restored-folder.md)
+- [521: an export that was resumed on another history signed a mixture](bugs/521-export-resumed-on-another-history.md)
+- [522: an order that was given to a copy of etcd reached the original cluster](bugs/522-order-to-a-copy-of-etcd.md)
+- [523: the lost output of a replay that had ended was never computed again](bugs/523-replays-output-never-made-again.md)
+- [524: `audit --plugin` said `identical` of a plugin whose fix changes a fallback](bugs/524-other-code-keeps-old-fallbacks.md)
+- [525: an upgrade ended every run, and its steps left pins and input behind](bugs/525-upgrade-leaves-data-behind.md)
+- [526, 527: a follower went on past a seal that had cut off rounds that it had given out](bugs/526-527-follower-splices-across-a-short-seal.md)
+- [528: The plan and the graph of an open run were never mended](bugs/528-plan-and-graph-files-never-mended.md)
+- [529: an import that was interrupted as its new folder started waited for ever](bugs/529-interrupted-import-waits.md)
+- [530: a run that was called stopped went on when its folder was next started](bugs/530-resumption-only-in-etcd.md)
+- [531: `export` signed a folder that `audit` then refused](bugs/531-export-signs-strays.md)
+- [532: an archive could not be audited or pinned from the round that it was said to begin at](bugs/532-part-with-no-output-starts-late.md)
+- [533: a `run` that filled its disk could be neither stopped nor deleted](bugs/533-full-disk-kills-the-folders-etcd.md)
+- [534: an order that waited for a copy's agents went to the original cluster](bugs/534-order-waits-and-reaches-the-original.md)
+- [541: an audit of one's own export ran the cluster's code beside the signing key](bugs/541-audit-runs-code-that-export-signed.md)
+- [542: the status of a stopped folder was clean with every copy overwritten](bugs/542-stopped-status-goes-by-sizes.md)
+- [543: a file could still be planted in an archive, behind a link](bugs/543-planted-file-behind-a-link.md)
+- [560, 561: A follower that was paused went on in another history](bugs/560-561-paused-follower-splices.md)
+- [562: an export that kept running across a restore signed two histories](bugs/562-running-export-across-a-restore.md)
+- [563: an export from a copy of etcd put pins on the original's run](bugs/563-export-from-a-copy-pins-the-original.md)
+- [564: a follower hung, in silence, on a cluster that had been restored](bugs/564-follower-hangs-on-a-restored-cluster.md)
+- [580: A drain, or two new machines, ended the wait for a lone disk](bugs/580-drain-ends-the-wait-for-a-disk.md)
+- [581: Among five or more, old disks and one absent one hid an epoch from `recover`](bugs/581-old-disks-hide-an-epoch-among-five.md)
+- [582: Deleting a run from a restored backup also deleted what only the originals had](bugs/582-deletion-on-a-backup.md)
+- [583: After a backup had been run, the original disks' later output was ignored](bugs/583-originals-output-ignored.md)
+- [584: Repair took the room that had been kept for the graph](bugs/584-repair-takes-the-last-room.md)
+- [585: `--retain` did not help once a feed had filled the disks](bugs/585-retain-comes-too-late.md)
+- [586: A coded feed reopened short if two disks were lost while a third machine was away](bugs/586-absent-member-uses-up-a-loss.md)
+- [587: An output with no feed stayed closed if its run was stopped as its disks were lost](bugs/587-stopped-output-stays-closed.md)
+- [588: A fed run's output stayed short when the original disks returned one by one](bugs/588-output-short-after-originals-return.md)
+- [589: Three runs filled the disks while nobody coordinated](bugs/589-runs-share-the-last-room.md)
+- [590: `recover` on an empty etcd took in the run of a machine that had been tried out alone](bugs/590-lone-machines-run-is-recovered.md)
+- [600: a head kept its place, whatever it lost, if its standby had lost anything](bugs/600-lossy-standby-is-not-used.md)
+- [601: a receiver flagged what its standby had, while etcd stood still](bugs/601-flags-while-nobody-coordinates.md)
+- [602: a true stream was refused for good over a path of 0.3 s](bugs/602-true-stream-over-a-long-path.md)
+- [603: `feed --vdif` passed over a whole file, and exited 0](bugs/603-feed-vdif-drops-a-file.md)
+- [604: a packet whose stamp was a little ahead took a true one's place](bugs/604-stray-takes-a-true-packets-place.md)
+- [605: a station that sent for 3 s barred a new receiver for good](bugs/605-passing-station-bars-a-receiver.md)
+- [606: `feed` as a source stayed behind the attendant's flags for good](bugs/606-live-feed-source-never-returns.md)
+- [607: a lost machine had an antenna flagged whose recording `feed` was sending again](bugs/607-recording-sent-by-feed-is-flagged.md)
+- [608: a standby that lost packets held up a drain for good](bugs/608-lossy-standby-holds-up-a-drain.md)
+- [609: a source outlived a kill of every `tidelock`](bugs/609-source-outlives-its-keeper.md)
+- [610: two kinds of stray VDIF frame were still logged](bugs/610-vdif-stray-65-ahead.md)
+- [620: a replay through the same graph started its stages new, because a plugin had one more parameter](bugs/620-new-parameter-makes-another-graph.md)
+- [621: a colleague could swap a graph's plugin, by copying an archive into a group's folder above it](bugs/621-archive-in-a-groups-folder.md)
+- [622: a new folder whose etcd was killed as it made its files never started again](bugs/622-half-made-etcd.md)
+- [623: a feed to a half-started copy of a cluster went into the original](bugs/623-feed-to-a-half-started-copy.md)
+- [624: a follower still hung on a restored cluster that had once retired a machine](bugs/624-forgotten-machine-strands-a-follower.md)
+- [660, 663: One small disk stopped a feed that was ahead of its graph](bugs/660-663-one-small-disk-stops-a-feed.md)
+- [661: changing a receiver's command twice within 5 s lost samples](bugs/661-command-changed-twice.md)
+- [662: a drain never ended while every receiver lost over 1 packet in 10](bugs/662-heavy-loss-holds-up-a-drain.md)
+- [700: A run that had failed never computed lost output again](bugs/700-failed-run-never-recomputes.md)
+- [701: A stopped copy of a node ended all checkpoints](bugs/701-stopped-copy-ends-checkpoints.md)
+- [702: A passing read error deleted sound checkpoints](bugs/702-read-error-deletes-checkpoints.md)
+- [703: One machine's lack of memory failed the whole run](bugs/703-short-machine-fails-the-run.md)
+- [704: A repair rested for ever on a disk with under 64 MiB free](bugs/704-repair-rests-on-a-small-disk.md)
+- [705: the status of a stopped folder had old peaks for the links of a lost machine](bugs/705-stopped-folder-less-a-machine-forgets-peaks.md)
+- [706: A machine with too little memory for a snapshot's copy ended all checkpoints](bugs/706-small-keeper-ends-checkpoints.md)
+- [707: An output that was closed, and a checkpoint just beyond its known end, waited for each other](bugs/707-closed-output-bars-its-checkpoint.md)
+- [708: A run that was given fewer rounds while it computed lost output never ended](bugs/708-fewer-rounds-while-recomputing.md)
+- [709: Four whole copies ended short if two disks were lost while a third machine was away](bugs/709-four-whole-copies-end-short.md)
+- [710: Much scattered damage on one disk held its agent up for hours](bugs/710-scattered-damage.md)
+- [711: Under barrier pacing an output caught up until more input came](bugs/711-barrier-catches-up-for-ever.md)
+- [712: One absent disk holds the runs up after `recover`, if other machines have restarted](bugs/712-one-absent-disk-holds-a-recovery-up.md) **(open)**
+- [720: the attendant and `operate` took their counts from the latest run](bugs/720-attendant-follows-another-run.md)
+- [721: a plugin's parameter `start` was taken for the time of round 0](bugs/721-a-stages-start-is-taken-for-utc.md)
+- [722: `ms` took the output of a graph that had been edited by hand for that of the original](bugs/722-ms-takes-an-edited-graph.md)
+- [723: a rate for all antennas got round the check of 2%](bugs/723-rate-for-all.md)
+- [724: Python's `Feed.acked` counted rounds that nobody had acknowledged](bugs/724-python-feed-claims-rounds.md)
+- [725: a receiver's command that was changed again after 5 s, or was slow to start, lost samples](bugs/725-command-changed-again.md)
+- [726: clipping was not seen in 4-bit VDIF of many channels](bugs/726-clipping-in-many-channels.md)
+- [727: `reference` put what a stage printed among the frames](bugs/727-reference-mixes-in-text.md)
+- [728: parts of SPEAD heaps from two groups were joined](bugs/728-heaps-of-two-groups.md)
+- [729: `--other-code` could not start from a correlator's checkpoint of an earlier version](bugs/729-other-code-refuses-older-checkpoints.md)
+- [730: a lost machine had a VDIF recording flagged](bugs/730-vdif-recording-is-flagged.md)
+- [731: receivers refused a night that was submitted again after its start, before any round was logged](bugs/731-resubmitted-night-is-early.md)
+- [732: of two packets running with wrong stamps, the first took a true packet's place](bugs/732-two-strays-running.md)
+- [733: a VDIF frame too many, stamped under 64 ahead, took a true frame's place](bugs/733-vdif-frame-too-many.md)
+- [734: a silent antenna was never flagged while the other feeds waited for the graph](bugs/734-silent-antenna-beside-full-disks.md)
+- [735: an antenna whose packets came 3 s later than the others' was flagged for good, once it had been silent](bugs/735-late-antenna-never-returns.md)
+- [736: a new standby took another station while the feed's own was silent, and was given the head](bugs/736-new-standby-takes-another-station.md)
+- [737: `feed` as a standby was called warm if its standard error was redirected](bugs/737-redirected-feed-is-called-warm.md)
+- [738: 10 s of true packets were thrown away after a jump on a long path](bugs/738-doubted-packets-are-thrown-away.md)
+- [739: part of a source outlived its keeper, if that was killed](bugs/739-source-outlives-a-killed-keeper.md)
+- [740: A deletion in a restored backup still erased what only the originals had](bugs/740-deletion-in-a-backup-again.md)
+- [741: If a backup's machines booted one by one, the originals' later output was ignored](bugs/741-late-boot-of-a-backup.md)
+- [742: `read` and `status` of a copy of etcd were answered by the original cluster](bugs/742-reader-of-a-copy.md)
+- [743: a live run that was submitted again refused every time in UTC](bugs/743-resubmission-ends-times.md)
+- [744: After a resubmission, an output with no feed caught up for ever](bugs/744-resubmitted-output-catches-up-for-ever.md)
+- [745: a drain counted an agent that only coordinates](bugs/745-drain-counts-a-coordinator.md)
+- [746: `pin` on a stopped folder trimmed the rounds that it was to keep](bugs/746-pin-trims-its-span.md)
+- [747: `--retain` came too late for full disks if the output was large](bugs/747-output-takes-the-checkpoints-room.md)
+- [748: The one original disk was ignored after a backup of the others had been run](bugs/748-surviving-disk-after-a-partial-backup.md)
+- [749: A new copy was left to a nearly full machine, though another had room](bugs/749-repair-waits-on-a-nearly-full-machine.md)
+- [750: one run's feed took the room that another run needed, and both stood for good](bugs/750-feed-takes-another-runs-room.md)
+- [751: Lost output of a failed run kept `read` and `export` failing](bugs/751-failed-runs-output.md)
+- [752: a drain waited for ever for a round that was lost](bugs/752-drain-waits-for-lost-rounds.md)
+- [753: `run` without `--retain` trimmed once more, if its folder had lost etcd](bugs/753-recovery-trims-before-the-new-retention.md)
+- [754: an etcd that had lost its data, and so its logins, was taken to be down](bugs/754-empty-etcd-has-no-logins.md)
+- [755: an order to a copy of a cluster let a waiting feed go into the original](bugs/755-order-releases-a-feed-to-the-original.md)
+- [756: a feed to a copy of a cluster made a detour into the original](bugs/756-feed-detours-to-the-original.md)
+- [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bugs/757-late-boot-and-one-original.md)
+- [758: With no feed and no schedule, a stopped run's lost output was not computed again](bugs/758-stopped-output-with-no-schedule.md)
+- [760: With only two of five or more machines up, input was acknowledged on two disks](bugs/760-two-of-five-acknowledge-on-two-disks.md)
+- [761: If two agents that only coordinate are lost with etcd, no run takes input again](bugs/761-absent-coordinators-bar-every-run.md) **(open)**
+- [762: Status was clean for three seconds after a third machine's return, though it had none of the open epoch](bugs/762-clean-status-with-two-copies-of-three.md)
+- [763: `run` refused a folder that had lost its etcd and one machine's disk](bugs/763-run-refuses-a-folder-with-a-new-disk.md)
+- [764: A late copy of an order undid the operator's next one](bugs/764-late-copy-of-an-order-undoes-the-next.md)
+- [765: After 1,024 changes of coordinator within one epoch, a run forked without end](bugs/765-a-thousand-coordinators-fork-a-run.md)
+- [766: A machine that cannot reach etcd does not learn of a new coordinator](bugs/766-machine-cut-off-from-etcd-stays-down.md) **(open)**
+- [775: once the disks had room again, ended runs were mended only one in six seconds](bugs/775-unsound-runs-are-mended-slowly.md)
+- [776: the simulator took a fork that the documents promise for a false alarm](bugs/776-simulator-forbids-a-promised-fork.md)
+- [777: A recovery took back the trim of an output](bugs/777-recovery-takes-back-a-trim.md)
+- [778: a capture of two stations that was resumed went on with the other one](bugs/778-resumed-capture-takes-another-station.md)
+- [779: `--until` flagged nothing if all of a capture had been logged already](bugs/779-until-is-ignored-by-a-resumed-capture.md)
+- [780: One second of VDIF behind VTP's serial numbers was called malformed, and flagged](bugs/780-vtp-loses-one-second.md)
+- [781: a capture that began just beyond `--max-gap` was partly flagged](bugs/781-refused-start-grows-into-belief.md)
+- [782: two SPEAD streams with one digitiser's number were mixed](bugs/782-spead-of-two-ports-is-mixed.md)
+- [783: A Python cluster that was named by a relative path became another after `chdir`](bugs/783-python-cluster-follows-chdir.md)
+- [784: a change of command lost samples if the packets came in bursts](bugs/784-command-change-between-bursts.md)
+- [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bugs/785-interrupted-ms-is-unreadable.md)
+- [786: A capture is left out after an outage, if its path has become shorter](bugs/786-capture-is-dropped-after-an-outage.md) **(open)**
+- [787: `receive` exited 0 for a capture of which the feed had no sample](bugs/787-unlogged-capture-exits-0.md)
+- [788: No alert held while etcd was down and the last coordinator lived](bugs/788-no-alert-while-etcd-is-down.md)
+- [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bugs/789-cut-off-standby-stays-warm.md)
+- [790: after an upgrade a correlator's own graph was called another](bugs/790-upgraded-correlator-is-another-graph.md)
+- [791: commands waited for a cluster that the earlier release was still running](bugs/791-earlier-release-still-runs.md)
+- [792: Machines that are cut off with a whole graph can save more than the rest know of](bugs/792-cut-off-machines-save-beyond-the-ceiling.md) **(open)**
+- [793: After a power cut a feed may wait for machines that stay off](bugs/793-feed-waits-after-a-power-cut.md) **(open)**
+- [794: A plain `read` that is cut off from a log's head cannot end](bugs/794-read-cut-off-from-the-head.md) **(open)**
+- [795: While old output is computed again, no new output is](bugs/795-old-output-holds-up-new.md) **(open)**
+- [796: `--other-code` forgot the orders that a correlator's replay had been handed](bugs/796-other-code-forgets-a-replays-orders.md)
+- [800: an attendant that was started again never flagged the dead, if they were over half of the array](bugs/800-attendant-forgets-the-dead.md)
+- [801: a receiver that started while its antenna was silent took another sender that gave the same station](bugs/801-new-standby-takes-another-sender.md)
+- [802: After `forget` of a former coordinator's disk, other bytes were acknowledged for saved rounds](bugs/802-former-coordinator-is-given-up.md)
+- [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bugs/810-lost-output-beyond-a-crash.md)
+- [811: A run whose checkpoint did not fit its disks stood for good](bugs/811-checkpoint-that-never-fits.md)
+- [812: A disk that was left out for a while can bring back input that was never acknowledged](bugs/812-unmounted-disk-brings-a-fork.md) **(open)**
+- [813: A stage that lacked memory on every machine was tried for ever](bugs/813-stage-short-everywhere.md)
+- [814: The repair of a stopped run took the room that it needed to resume](bugs/814-repair-fills-a-stopped-runs-disks.md)
+- [815: An output with no feed caught up for ever if its rate was changed just as its disks were lost](bugs/815-new-rate-as-disks-are-lost.md)
+- [816: A stage that lacked memory everywhere was still tried for ever, if another part of the graph moved on](bugs/816-stage-short-beside-another-part.md)
+- [817: A small output was trimmed past the last checkpoint, and the run could not be exported](bugs/817-output-trimmed-past-its-checkpoint.md)
+- [818: An export of a whole run started late while the machines with its first checkpoints were away](bugs/818-export-starts-late.md)
+- [819: After an upgrade, a replay through a correlator's own file started its stages new](bugs/819-replay-after-an-upgrade-starts-new.md)
+- [820: A plugin that declared one more parameter changed the correlator's label](bugs/820-plugin-changes-the-label.md)
+- [821: On an etcd that had just come back empty, `stop` exited 0 and stopped nothing](bugs/821-stop-on-an-empty-etcd.md)
+- [822: With a large state, a pin did not keep the checkpoint before its span](bugs/822-pin-keeps-no-checkpoint.md)
+- [823: `export --from` refused a span that had a checkpoint, because of its own pin](bugs/823-export-refused-by-its-own-pin.md)
+- [824: A pin that was made while its checkpoint's holders were off gave that checkpoint up](bugs/824-pin-made-while-holders-are-off.md)
+- [825: A run that was submitted `--like` a correlator's replay obeyed the old night's orders](bugs/825-like-a-replay-keeps-old-orders.md)
+- [826: A span of a correlator's archive could not be audited with any other parameter](bugs/826-correlators-archive-takes-no-other-parameters.md)
+- [830: another station's clipping had a feed's own samples flagged](bugs/830-foreign-clipping.md)
+- [831: a standby that saw the stream come from another address was never warm](bugs/831-standby-sees-another-address.md)
+- [832: a second lost machine in one silence let another station in](bugs/832-told-stream-is-not-passed-on.md)
+- [833: one stray packet at the standby made the head leave out the true stream](bugs/833-stray-at-the-standby.md)
+- [834: the slower of two receivers logged flags in place of samples](bugs/834-slow-receiver-flags.md)
+- [835: a majority of senders that were cut off just after flags of their own were flagged](bugs/835-paused-majority-is-flagged.md)
+- [836: part of a source outlived its agent, if its keeper was killed at the same moment](bugs/836-source-outlives-agent-and-keeper.md)
+- [837: two receivers that began together could follow different stations](bugs/837-receivers-begin-together.md)
+- [838: a digitiser that came back under another address was refused for good](bugs/838-new-address-is-refused.md)
+- [839: Another sender that gives the feed's station is logged, if it was never heard beside the feed's own](bugs/839-unheard-sender-passes-for-the-antenna.md) **(open)**
+- [840: Nine or more packets of another station, before the antenna's first, take the feed](bugs/840-nine-strays-first-take-the-feed.md) **(open)**
+- [841: a source that had left both its session and its environment outlived its agent and keeper](bugs/841-source-that-is-a-daemon-lives-on.md)
+- [850: the status of a stopped folder had too few flagged rounds](bugs/850-stopped-folder-forgets-flagged-rounds.md)
+- [851: a copy of etcd from before a recovery showed the original's status](bugs/851-copy-of-a-recovered-cluster.md)
+- [852: with a full etcd and a dead coordinator nothing could be read](bugs/852-no-reads-with-a-full-etcd.md)
+- [853: `audit --other-code` called an upgraded correlator different](bugs/853-other-code-differs-in-the-label.md)
+- [854: Python's `LocalCluster` trimmed a span before it could be pinned](bugs/854-python-cluster-trims-before-the-pin.md)
+- [855: a feed to a copy of etcd from before a recovery went into the original](bugs/855-feed-to-a-copy-of-a-recovered-cluster.md)
+- [856: A coded feed waited for absent members, over a last batch that could not have been acknowledged](bugs/856-two-members-wait-over-an-unmarked-batch.md)
+- [857: Among five machines, `import` could end with its checkpoint on two disks](bugs/857-import-among-five-ends-with-two-copies.md)
+- [858: `drain` exited 1 over lost rounds that the machine never had](bugs/858-drain-gives-up-over-rounds-that-it-never-had.md)
+- [859: Just after `recover`, a status could be of no run, with no counts](bugs/859-status-across-the-end-of-a-recovery.md)
+- [860: A damaged file of marks can hold a coded feed up after a power cut](bugs/860-damaged-marks-hold-a-coded-feed-up.md) **(open)**
+- [861: Output that one original disk brings back counts as saved before it has a second copy](bugs/861-returning-disk-counts-as-saved-at-once.md) **(open)**
+- [880: one stray packet at the head, before the digitiser began, barred the true station for good](bugs/880-stray-at-the-head.md)
+- [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bugs/881-feed-to-a-copy-believes-an-orphan.md)
+- [882: a new standby let its socket overflow while it waited to hear from a stalled head](bugs/882-new-standby-drops-packets.md)
+- [883: A large checkpoint took the last room, and a run that would have fitted stood for good](bugs/883-checkpoint-takes-the-logs-last-room.md)
+- [884: A capture that was given again logged a station that began after the feed's end](bugs/884-resumed-capture-takes-a-later-station.md)
+- [885: Pinned output that lost every copy was not computed again, if the pin had no record](bugs/885-pin-with-no-record-is-not-recomputed.md)
+- [886: An export of a run with no record in its retained rounds did not name those that it left out](bugs/886-export-with-no-record-names-nothing.md)
+- [887: On an empty etcd with no agent up, a command with no `--run` says that there is no observation](bugs/887-read-on-an-empty-etcd-says-no-observation.md) **(open)**
+- [891: A coordinator that could send but not hear sometimes stopped the graph for 0.7 s](bugs/891-deaf-coordinator-is-replaced-late.md)
+- [892: The simulator's referee failed on a fork that the cluster had just dropped](bugs/892-referee-asks-for-a-dropped-fork.md)
+- [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bugs/900-checkpoint-on-two-disks-stands-in-for-input.md)
+- [901: A fork's feed stayed closed for ever, though every disk was there](bugs/901-fork-stays-closed.md)
+- [902: The status of a stopped folder counted rounds that were never acknowledged](bugs/902-stopped-folder-counts-unacknowledged-rounds.md)
+- [903: `status --dir` refused a folder whose first `run` had been killed](bugs/903-no-status-of-a-killed-first-run.md)
+- [904: A drain deleted the third copy of input while other machines were away](bugs/904-drain-deletes-the-third-copy.md)
+- [905: The room that was set aside for checkpoints stopped a run that would have fitted](bugs/905-reserve-stops-a-run-that-fits.md)
+- [906: No room is set aside on a disk that another program fills while no log is written](bugs/906-no-room-set-aside-on-a-disk-filled-at-once.md) **(open)**
+- [907: Agents that shared a disk each set room aside, until none could write a log](bugs/907-agents-on-one-disk-starve-each-other.md)
+- [908: A deaf standby that was cut off from a sound head had that set aside, and samples were lost](bugs/908-deaf-standby-puts-the-head-out.md)
+- [909: No alert held while etcd was full](bugs/909-no-alert-while-etcd-is-full.md)
+- [910: Several small snapshots took the last room, as one large one had](bugs/910-small-checkpoints-take-the-logs-last-room.md)
+- [911: On small disks, a graph that races to catch up can leave no room for its next checkpoint](bugs/911-kept-checkpoints-take-the-next-ones-room.md) **(open)**
+- [912: a sender's other polarisation stood in for the feed's, after both had sent one idle pattern](bugs/912-idle-pattern-makes-two-streams-one.md)
+- [913: A standby that was cut off from the head was called warm until its hold was full](bugs/913-standby-with-a-nearly-full-hold-is-warm.md)
+- [914: The first snapshot of a large checkpoint passed for a small one, and took the logs' last room](bugs/914-first-snapshot-passes-for-small.md)
+- [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bugs/915-copy-made-while-etcd-is-down.md)
+- [916: one stray packet before the digitiser began barred the true station at every receiver](bugs/916-stray-at-both-receivers.md)
+- [917: a majority of receivers that were paused just after an invalid frame were flagged](bugs/917-majority-paused-after-invalid-frames.md)
+- [918: two VDIF streams of one sender and station were mixed](bugs/918-vdif-of-two-ports-is-mixed.md)
+- [919: the slower of two receivers flagged a clean frame after 2 s of saturation](bugs/919-slow-receiver-flags-after-saturation.md)
+- [920: another station was logged as the feed's, after all its receivers had started again in a silence](bugs/920-station-is-forgotten.md)
+- [921: a lost machine had a recording flagged, if `receive --pcap` or `vdif` read it](bugs/921-lost-machine-flags-a-capture.md)
+- [922: a capture was dropped from where its host's clock had been set back](bugs/922-capture-with-a-clock-set-back.md)
+- [923: `receive --pcap` exited 0 with most of its capture unlogged](bugs/923-receive-exits-0-half-way.md)
+- [924: a change of command ended a user's own receiver and its standby together](bugs/924-own-receivers-restart-together.md)
+- [925: a reader of a copy printed the original's rounds, after that one's etcd and coordinator had paused](bugs/925-reader-of-a-copy-believes-orphans.md)
+- [926: one stage's flush-to-zero changed another's bytes in `reference` and in an archive's audit](bugs/926-flush-to-zero-changes-another-stage.md)
+- [927: a new attendant flagged a paused majority, if their earlier rounds had been trimmed](bugs/927-new-attendant-with-a-short-retention.md)
+- [928: With only two of five or more machines up, no new input is taken](bugs/928-two-of-five-take-no-input.md) **(open)**
+- [929: the coordinator could crash when a disk's plan named machines that it did not know](bugs/929-coordinator-crashes-at-a-new-machine.md)
+- [930: an outage in a stream's first half second gave the feed to another station](bugs/930-early-outage-gives-the-feed-away.md)
+- [931: a sender's other polarisation, first heard in a gap, became the feed's stream](bugs/931-other-polarisation-in-a-gap.md)
+- [932: a capture was dropped after its clock had been set back and its stream then turned to another address](bugs/932-clock-step-and-a-new-address.md)
+- [933: a change of command lost samples if `receive` came after a slow step](bugs/933-slow-start-passes-for-mute.md)
+- [935: An old disk was believed by `recover` if its machine had served for a moment](bugs/935-served-once-counts-as-never-restarted.md)
+- [936: An old disk was believed by `recover` before the closed runs had been checked](bugs/936-old-disk-believed-before-closed-runs-are-checked.md)
+- [937: `export` signed half of a run as the whole, after a recovery](bugs/937-export-of-a-done-run-ends-too-early.md)
+- [938: A stage that lacked memory everywhere was tried again and again, while another part crept on behind it](bugs/938-short-stage-ahead-of-a-slow-part.md)
+- [939: tens of thousands of scattered rounds, lost from every copy of a feed, held each coordinator up in turn](bugs/939-scattered-loss-holds-the-coordinator.md)
+- [940: A run whose large output was trimmed past its last checkpoint could not be exported](bugs/940-large-output-past-its-checkpoint-is-not-exported.md)
+- [941: `export` wrote outside the archive, through a link](bugs/941-export-writes-through-links.md)
+- [942: A cluster that was broken into got its plugin trusted, and run beside the signing key](bugs/942-link-makes-a-plugin-trusted.md)
+- [943: a run with `--retain` stood when exactly two of five disks had room](bugs/943-third-checkpoint-copy-is-never-asked-for.md)
+- [944: the checker could report wrong bytes that were right](bugs/944-checker-counts-a-negative-sending.md)
+- [945: another station at the start of a second capture cost the antenna's samples](bugs/945-strays-flag-the-start-of-a-capture.md)
+- [946: a resumed capture went on with another station, if that was ahead or lasted longer](bugs/946-resumed-capture-takes-the-station-ahead.md)
+- [947: four wrong stamps in a night barred one of a SPEAD stream's addresses](bugs/947-dealt-heaps-are-barred-by-four-stamps.md)
+- [948: A second SPEAD stream with the same digitiser's number is logged for a moment, if it is ahead](bugs/948-spead-ahead-is-mixed-in.md) **(open)**
+- [949: with the feed at `--until`, a capture that it lacked exited 0](bugs/949-until-hides-an-unlogged-capture.md)
+- [950: a change of command to where the packets had been turned lost 10 s more](bugs/950-change-to-a-new-address-waits.md)
+- [951: one stray from the future made a capture that was logged already exit 2](bugs/951-one-stray-fails-a-logged-capture.md)
+- [952: a capture whose clock was ahead had stamps that jumped believed](bugs/952-capture-believes-stamps-that-jump.md)
+- [953: A source under `su -` outlives its agent and keeper, if those are killed together](bugs/953-source-under-su-lives-on.md) **(open)**
+- [954: A second change of command, just before the first one's 30 s were over, lost samples](bugs/954-second-change-gets-no-time.md)
+- [955: The simulator took a rightful refusal for a wrong one](bugs/955-referee-misses-a-wait-for-a-disk.md)
+- [956: A file of marks that could not be read counted as having none](bugs/956-unreadable-marks-count-as-none.md)
+- [957: Kept checkpoints that could not be read when a run was opened stayed unknown](bugs/957-records-unreadable-at-a-start.md)
+- [963: A run with `--retain` could take no checkpoint on full disks, and stood for good](bugs/963-no-checkpoint-on-full-disks.md)
+- [964: Two outputs filled the disks before any log had a whole file to trim](bugs/964-outputs-share-one-file-of-room.md)
+- [965: A log on two full disks left out the third machine, which had room](bugs/965-full-pair-leaves-out-the-third-machine.md)
+- [966: The repair of last copies took the last room, and the run stood for good](bugs/966-last-copies-take-the-last-room.md)
+- [967: A write that waited for room kept its replica from being trimmed](bugs/967-waiting-write-blocks-trimming.md)
+- [968: A checkpoint of over 2 MiB has no room on disks that are wholly full](bugs/968-large-checkpoint-has-no-room-on-full-disks.md) **(open)**
+- [971: the tests' lab could give etcd one port twice](bugs/971-lab-gives-one-port-twice.md)
+- [972: a read of copies with much scattered damage shook hands at every gap](bugs/972-a-handshake-at-every-gap.md)
+- [973: on slow disks `import` could end before its first checkpoint was on any](bugs/973-import-ends-before-its-checkpoint-is-on-disk.md)
+- [981: an antenna that ended early in a shared recording was never flagged](bugs/981-antenna-that-ends-early-is-never-flagged.md)
+- [982: a capture of two interfaces lost packets](bugs/982-capture-of-two-interfaces.md)
+- [983: some streams that had been heard beside a feed's own were still logged after a restart](bugs/983-rivals-that-were-not-barred.md)
+- [984: a command that was replaced before it had printed went on, and its frames were logged](bugs/984-replaced-command-goes-on.md)
+- [985: a change from `receive` to a receiver that says nothing of its warmth lost samples](bugs/985-change-to-a-mute-receiver.md)
+- [986: a few stray packets before the digitiser began still barred the true station](bugs/986-stray-burst-bars-the-station.md)
+- [987: one stream that was sent to two addresses, or turned to another, was flagged](bugs/987-one-stream-at-two-addresses.md)
+- [988: a new attendant flagged a paused majority whose last second had been invalid](bugs/988-new-attendant-after-invalid-frames.md)
+- [989: `receive --pcap` exited 0 after SIGTERM, with most of its capture unlogged](bugs/989-interrupted-capture-exits-0.md)
+- [990: a source that had cleared its environment outlived its agent and keeper](bugs/990-source-without-an-environment.md)
+- [991: after a stream had been turned to another address, its sender's other polarisation was mixed in](bugs/991-third-address-after-a-turn.md)
+- [992: a sender's other polarisation, first heard in a long silence, was logged as the feed's](bugs/992-other-polarisation-in-a-long-silence.md)
+- [993: A VDIF stream that is turned to another address, with no overlap, is left out](bugs/993-turned-stream-is-left-out.md) **(open)**
+- [994: a sender's other polarisation stood in for the feed's, after both had been muted](bugs/994-muted-streams-agree.md)
+- [995: A capture that was given again logged another host with the feed's station](bugs/995-resumed-capture-takes-another-sender.md)
+- [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bugs/996-fork-takes-a-pin-on-rounds-to-come.md)
+- [997: A fork takes a pin along if the run has trimmed the start of its span](bugs/997-pin-whose-start-was-trimmed-is-dropped.md) **(open)**
+- [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md) **(open)**

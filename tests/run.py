@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""run.py SCRIPT [ARGUMENT | NAME=VALUE]: runs one reproduction of a bug, in a network of its own, and judges how it ended.
+"""run.py SCRIPT [ARGUMENT | NAME=VALUE]: runs one test of tests/system or radio/tests/system, as CTest does.
+
+A script named *_test.py is a unittest program. Any other reproduces a bug, and gets a network of its own. Its line
+"# Bug: 101" gives the number of its entry in journal/bugs.
 
 A reproduction exits 0 if the promise holds, 1 if it is broken, and 2 if it could not set the case up, or 77 if the host lacks the means. That of a fixed bug must
 exit 0. That of an open bug has one of these lines, and a row in the README's known issues:
@@ -27,7 +30,10 @@ def how_open(script):
 
 def main(script, *cases):
     script = Path(script).resolve()
-    root = Path(__file__).resolve().parents[2]
+    root = Path(__file__).resolve().parents[1]
+    os.environ["PYTHONPATH"] = f"{root}/tests:{root}/radio/tests"
+    if script.name.endswith("_test.py"):
+        os.execv(sys.executable, [sys.executable, script, *cases])
     mark = how_open(script)
     environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"} | dict(case.split("=") for case in cases if "=" in case)
     environment.setdefault("TIDELOCK", str(Path(os.environ.get("TIDELOCK_BUILD", root / "build")) / "tidelock"))

@@ -1,4 +1,4 @@
-// Ways to get 200 MB of state back into a node. See journal/large-states.md.
+// Ways to get 200 MB of state back into a node. See journal/recovery/large-states.md.
 //
 //   g++ -O2 -std=c++20 restore.cpp -o restore && ./restore
 #include <sys/mman.h>

@@ -1,4 +1,5 @@
-// The control law: from how full a node's links are, the rate of its clock. journal/control-law.md compares them.
+// The control law: from how full a node's links are, the rate of its clock. journal/clocks/control-law.md compares
+// them.
 //
 // A node whose inputs fill up is too slow, and one whose outputs fill up is too fast: that is bittide's law. But it
 // holds a fast node back only by leaving its links off centre, and along a chain those offsets add up until a link is

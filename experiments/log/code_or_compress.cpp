@@ -1,4 +1,5 @@
-// What it costs a head to mirror, code or compress antenna noise, and what each saves. For journal/quorum-log.md.
+// What it costs a head to mirror, code or compress antenna noise, and what each saves. For
+// journal/recovery/quorum-log.md.
 //
 //   g++ -std=c++20 -O2 -Isrc -Iinclude -DMSGPACK_NO_BOOST experiments/log/code_or_compress.cpp
 //       src/log/{erasure_coder,record}.cpp src/core/{checksum,error}.cpp -lisal -lzstd -lcrypto -lfmt

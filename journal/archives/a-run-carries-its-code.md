@@ -17,7 +17,7 @@ The last gives more than archives. A run that is resumed after an upgrade goes o
 not the program's own. So in the usual case nothing changes in a round, and nodes that share a core still share its pages. The radio plugin takes nothing from libm but `sqrt`, which is exact,
 so a later system cannot change its bits that way.
 
-**What it commits us to.** `stage.hpp`, the graph file, the cuts and the bundles are now formats that must stay readable. `tests/cli/kept` enforces that with two archives. An archive of today's
+**What it commits us to.** `stage.hpp`, the graph file, the cuts and the bundles are now formats that must stay readable. `tests/support/kept` enforces that with two archives. An archive of today's
 stages would pass even if its code were ignored, so one of the two was made with a `mix` that no release has. Only its own code audits it.
 
 **What it does not give.** The code is for x86-64 Linux. On another processor, `--other-code` runs that program's stages and says so.

@@ -63,5 +63,5 @@ On real machines the delay jumps between 35 and 100 ms from one report to the ne
 | the same, beside an audit | 0.10; 0.61 | 0.13; 0.57 | 0.20; 0.71 |
 | that audit's rounds/s | under 1,500 | 3,121 | 1,402 |
 
-Two aims were missed. On 64 machines a round takes twice as long to audit as on 16, and the aim was 1.25; observing slows by 1.5 there, [for its small packets](following-the-bottleneck.md#7-sixty-four-machines-packets-again),
+Two aims were missed. On 64 machines a round takes twice as long to audit as on 16, and the aim was 1.25; observing slows by 1.5 there, [for its small packets](../frames/following-the-bottleneck.md#7-sixty-four-machines-packets-again),
 and we did not look into the rest. And the live output was over 0.25 s late at its worst, with or without an audit. The records are not the cause: a run that kept none was once 1.95 s late.

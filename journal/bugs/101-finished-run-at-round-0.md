@@ -6,7 +6,7 @@
 
 **Fix.** The plan, which is on the disks, takes those counts at each rewind and when the run ends, as it does the restarts.
 
-**Tests.** tests/bugs/101_finished_run_shows_round_0.py, and `TheNodesOfAStoppedRunAreAsFarAsTheyWere` in tests/sim/after_etcd_is_lost_test.cpp.
+**Tests.** tests/system/status/finished_run_keeps_its_rounds_after_recover.py, and `TheNodesOfAStoppedRunAreAsFarAsTheyWere` in tests/sim/recovery/after_etcd_is_lost_test.cpp.
 
 **Cost.** A number for each node in the plan.
 

@@ -6,7 +6,7 @@ When a feed's node went home, the standby was moved there at once. A failure of 
 
 **Fix.** It also has a *reserve*: a former standby or head, kept running until the standby is warm. The head goes to whichever of them would lose least.
 
-**Test.** `tests/bugs/104_*.py`, with a second case that kills the head while the new standby is starting.
+**Test.** `tests/system/sources/warm_standby_is_kept_over_a_cold_one.py`, with a second case that kills the head while the new standby is starting.
 
 **Cost.** A third receiver for a moment, and a new field in the plan.
 

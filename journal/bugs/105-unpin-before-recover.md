@@ -6,6 +6,6 @@
 
 **Fix.** They use `ClientSession::run_status`, which says that etcd is lost, and waits for a recovery that is under way.
 
-**Test.** tests/bugs/105_unpin_denies_a_pin_before_recover.py.
+**Test.** tests/system/recovery/unpin_says_that_etcd_is_empty.py.
 
 **Found by** the review that listed the known bugs at c29404f.

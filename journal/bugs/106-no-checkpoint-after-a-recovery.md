@@ -8,7 +8,7 @@ checkpoint led any more.
 **Fix.** During a recovery every agent reports how far its disk has each output's tail, and the longer output is taken. If the machines that know are away, and input has been trimmed,
 the version whose output would be dropped is kept as a fork.
 
-**Test.** `TheLongerOutputIsTakenThoughTheOtherHistoryHasTrimmedMoreInput` in tests/coordinator/reconcile_test.cpp, and tests/bugs/106_*.py.
+**Test.** `TheLongerOutputIsTakenThoughTheOtherHistoryHasTrimmedMoreInput` in tests/unit/cluster/reconcile_test.cpp, and tests/system/recovery/checkpoint_survives_any_boot_order.py.
 
 **Cost.** Reports have a new field. Where two histories meet, a recovery waits for one more report from each machine.
 

@@ -7,7 +7,7 @@ and then covered the disks'. So only the run that happened to be asked for first
 
 **Fix.** Such a plan is marked `may_lack_graph`, and covers nothing until a disk has brought its graph, or that has been uploaded for another run.
 
-**Test.** `LostGraphs` in tests/sim/lost_keys_test.cpp.
+**Test.** `LostGraphs` in tests/sim/recovery/lost_keys_test.cpp.
 
 **Cost.** A recovery from a snapshot takes one more offer for each distinct graph. The plan's encoding has changed.
 

@@ -8,7 +8,7 @@ A round rotted on the present holders of a segment, unnoticed. A former holder h
 Damage that they find is mended as usual, from the spare copy if need be. What they found is forgotten three seconds after they were last asked,
 so an old reading releases nothing. `drain` waits until the machine's copies have gone.
 
-**Tests.** `tests/bugs/120_*.py`, both cases.
+**Tests.** `tests/system/logs/returning_machine_keeps_the_last_sound_copy.py`, both cases.
 
 **Cost.** A drain, and the freeing of a returning machine's disk, take as long again as one reading of those segments, under the throttle. Reports and directives have a field more.
 

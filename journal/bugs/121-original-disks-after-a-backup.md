@@ -8,7 +8,7 @@ beyond it that were never acknowledged.
 **Fix.** A seal that rests on the word of restarted machines notes whose disks it heard, and how far their files went (`EpochEnd::heard`). If one of those disks ever has more,
 it was a copy that answered. Its plan is then offered like a late disk's: the feed is sealed again, or, if it has been fed other rounds since, forked.
 
-**Test.** `ABackup` in tests/sim/what_versions_keep_test.cpp, mirrored and coded, and tests/bugs/121_*.py.
+**Test.** `ABackup` in tests/sim/recovery/what_versions_keep_test.cpp, mirrored and coded, and tests/system/recovery/original_disks_count_after_a_backup.py.
 
 **Cost.** The encodings of plans, reports and offers have changed.
 

@@ -8,7 +8,7 @@ otherwise if the first two had a fast clock.
 **Fix.** A tombstone keeps the version vector of the plan that was deleted (`Plan::erased`). A version outlives it if it has rounds of any log, or a pin, from
 outside that. No clock is asked. Two tombstones of one run are joined.
 
-**Test.** `ADeletion` in tests/sim/what_versions_keep_test.cpp, and tests/bugs/122_*.py.
+**Test.** `ADeletion` in tests/sim/recovery/what_versions_keep_test.cpp, and tests/system/recovery/deletion_spares_rounds_saved_later.py.
 
 **Cost.** The encodings of plans and of the index have changed. A run comes back, stopped, whenever the deletion had not heard of some of its rounds, even
 if they are older than the deletion. It must then be deleted again.

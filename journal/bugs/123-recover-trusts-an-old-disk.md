@@ -4,11 +4,11 @@ Of a mirror's three machines one stayed off, one was back from a snapshot, and o
 `read` exited 0, and other bytes were acknowledged for the rest.
 
 **Cause.** So that one absent disk should never keep a run closed, a recovered tail was sealed with no allowance for an old disk (`Trust::disks`).
-[A mirror cannot have both that and a right answer](one-absent-mirror.md).
+[A mirror cannot have both that and a right answer](../recovery/one-absent-mirror.md).
 
 **Fix.** That fallback is gone, and a recovery seals as any other failure does. The feed waits, and status says for which machine.
 
-**Tests.** `tests/bugs/123_*.py`, with etcd lost and with etcd kept. `Recovery.AfterAPowerCutAnAbsentMemberMayHaveAcknowledgedRoundsThatTheOtherTwoLack` is back,
+**Tests.** `tests/system/recovery/recover_distrusts_an_old_disk.py`, with etcd lost and with etcd kept. `Recovery.AfterAPowerCutAnAbsentMemberMayHaveAcknowledgedRoundsThatTheOtherTwoLack` is back,
 with more checks, in place of the two tests that b21fbff had put there.
 
 **Cost.** Availability. If etcd is lost in a power cut from which one of a mirrored feed's machines does not return, the run waits for it. If it never does,

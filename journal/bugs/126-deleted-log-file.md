@@ -8,7 +8,7 @@ A file was deleted under its agent, and nobody noticed until the scrub came to i
 A write makes a deleted file again at its full size, so it also reads a few bytes of each file that has been written to.
 It goes on watching a run that has been closed, and has it opened again if a file goes (`agent/folder/closed_runs.hpp`).
 
-**Tests.** `tests/bugs/126_*.py`, and `tests/sim/vanished_files_test.cpp`.
+**Tests.** `tests/system/status/deleted_log_file_is_a_problem.py`, and `tests/sim/logs/vanished_files_test.cpp`.
 
 **Cost.** Those calls, off the agent's loop, and the names of closed runs' files in memory.
 

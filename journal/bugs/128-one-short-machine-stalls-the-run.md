@@ -7,6 +7,6 @@
 **Fix.** After twelve tries, a good ten seconds, the run's nodes keep off that machine, for 30 s, and then for twice as long each time (`coordinator/nodes/shortages`). If that leaves none, all are tried again.
 What a machine with no node lacks no longer breaks a generation.
 
-**Test.** `tests/bugs/128_one_short_machine_stalls_the_run.py`, and `Failover.NodesLeaveAMachineThatStaysShortOfMemory` in the simulator.
+**Test.** `tests/system/failover/run_goes_on_past_one_short_machine.py`, and `Failover.NodesLeaveAMachineThatStaysShortOfMemory` in the simulator.
 
 **Found by** the review that listed the known bugs at c29404f.

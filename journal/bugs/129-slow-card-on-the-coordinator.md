@@ -6,7 +6,7 @@
 
 **Fix.** A report echoes the time of the last directive. A coordinator that gets most reports over a second late, for three seconds, hands its role on (`coordinator/health/failure_detector`).
 
-**Test.** `tests/sim/slow_card_test.cpp`.
+**Test.** `tests/sim/failover/slow_card_test.cpp`.
 
 **Cost.** A field more in a report and in a directive.
 

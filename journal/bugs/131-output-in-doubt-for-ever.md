@@ -6,7 +6,7 @@ A run with no feed and no last round was recovered without two machines. They ca
 
 **Fix.** It keeps them, and their copies give the ceiling once fewer than two disks are missing and every plan has been taken in. Any later epoch has then brought a ceiling of its own.
 
-**Test.** `tests/bugs/131_*.py`.
+**Test.** `tests/system/recovery/output_is_sure_once_all_disks_are_back.py`.
 
 **Cost.** A field more in the plan.
 

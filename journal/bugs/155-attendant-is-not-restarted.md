@@ -6,6 +6,6 @@ The run never ended.
 
 **Fix.** The attendant is kept running for as long as the run is.
 
-**Test.** `tests/bugs/155_*.py`.
+**Test.** `radio/tests/system/attendant/attendant_is_started_again.py`.
 
 **Found by** the review that listed the known bugs at c29404f.

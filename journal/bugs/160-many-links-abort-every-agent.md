@@ -7,7 +7,7 @@
 **Fix.** Whatever grows with the graph is paged: every record of a run (`cluster/records`), and the peaks and the progress note (`cluster/paged_value`).
 An event's text and a machine's name are bounded. A write or a message that is too large all the same now fails, with an error, and does not end the process.
 
-**Test.** `tests/bugs/160_many_links_crash_every_agent.py`, which no longer accepts a refusal of the graph; `tests/sim/large_values_test.cpp`.
+**Test.** `tests/system/failover/agents_survive_a_graph_of_many_links.py`, which no longer accepts a refusal of the graph; `tests/sim/runs/large_values_test.cpp`.
 
 **Cost.** The records in etcd have another format. A large value takes one write for each page.
 

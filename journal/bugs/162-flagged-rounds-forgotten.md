@@ -5,10 +5,10 @@
 **Cause.** The count was only in etcd.
 
 **Fix.** The plan takes it when it rises: at once if the run has ended, and otherwise at most every 2 s. What status has shown
-in between is kept by the fix of [276](bug-276-counts-go-back-after-a-recovery.md).
+in between is kept by the fix of [276](276-counts-go-back-after-a-recovery.md).
 
-**Tests.** tests/bugs/162_recovery_forgets_the_flagged_rounds.py, whose set-up now waits for the count and not for the clock, and
-`ALiveRunStillCountsItsFlaggedRounds` in tests/sim/after_etcd_is_lost_test.cpp.
+**Tests.** tests/system/status/flagged_count_outlasts_a_recovery.py, whose set-up now waits for the count and not for the clock, and
+`ALiveRunStillCountsItsFlaggedRounds` in tests/sim/recovery/after_etcd_is_lost_test.cpp.
 
 **Cost.** A field in the plan, and a change of the plan every 2 s while any feed is being flagged.
 

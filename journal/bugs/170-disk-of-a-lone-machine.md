@@ -6,6 +6,6 @@ A machine was tried out by itself, with a `submit` that waited for a second one.
 
 **Fix.** A disk that has plans, and that an established cluster has never heard of, is a stranger whether or not they name a cluster. Its agent says so, and exits.
 
-**Test.** `TheDiskOfAMachineThatRanAloneIsRefused` in tests/sim/another_cluster_test.cpp, and tests/bugs/170_*.py.
+**Test.** `TheDiskOfAMachineThatRanAloneIsRefused` in tests/sim/recovery/another_cluster_test.cpp, and tests/system/recovery/lone_strangers_disk_is_refused.py.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -9,7 +9,7 @@ order, and closed runs were still loaded from their old records.
 **Fix.** A plan carries a hash of the names that its numbers stand for (`Numbering`). Records that do not fit the cluster's count as
 lost, for the coordinator, the agents and clients alike, so the run is taken from the disks.
 
-**Tests.** tests/bugs/172_deleted_cluster_key_kills_every_agent.py, and the two `AClosedRun` tests in tests/sim/after_etcd_is_lost_test.cpp.
+**Tests.** tests/system/recovery/agents_survive_a_deleted_cluster_key.py, and the two `AClosedRun` tests in tests/sim/recovery/after_etcd_is_lost_test.cpp.
 
 **Cost.** A field in the plan.
 

@@ -6,7 +6,7 @@ Two machines had been drained and forgotten. If the coordinator was restarted in
 
 **Fix.** It is in the cluster's record (`members_from`).
 
-**Test.** tests/bugs/173_*.py.
+**Test.** tests/system/recovery/run_goes_on_with_a_new_coordinator_in_recovery.py.
 
 **Cost.** The record's encoding has changed.
 

@@ -6,7 +6,7 @@ A machine that `drain` had said could be switched off took work again after etcd
 
 **Fix.** It does both, and `drain` returns only once the disks have it.
 
-**Test.** `tests/bugs/174_*.py`.
+**Test.** `tests/system/recovery/drains_release_outlasts_a_recovery.py`.
 
 **Cost.** `drain` takes one sync longer.
 

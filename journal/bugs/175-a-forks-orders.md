@@ -8,7 +8,7 @@ trimmed under the old retention.
 **Fix.** The run takes the orders of every version as it is heard, also of one that becomes or joins a fork (`absorb_orders_of_fork`). A fork can only lengthen the
 retention until its input is known to be the run's. Its pins stay with it, and keep it.
 
-**Test.** `OrdersOfAFork` in tests/sim/what_versions_keep_test.cpp, and tests/bugs/175_*.py.
+**Test.** `OrdersOfAFork` in tests/sim/recovery/what_versions_keep_test.cpp, and tests/system/recovery/orders_outlast_a_dropped_fork.py.
 
 **Cost.** A stop in a forked history now stops the run too, if it is the later order.
 

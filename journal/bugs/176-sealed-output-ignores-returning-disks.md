@@ -8,7 +8,7 @@ nothing, and with `--retain` the run never computed again.
 **Fix.** An output's is too. When a machine reports more of that epoch, the segment grows to take those rounds in (`take_back_given_up`). If the output has
 gone on in a later epoch meanwhile, or the run has met another history, it is computed again that far, and a plain `read` waits for that.
 
-**Tests.** `tests/bugs/176_*.py`, both modes.
+**Tests.** `tests/system/recovery/sealed_output_takes_returning_disks.py`, both modes.
 
 **Cost.** None. It is the one case in which a sealed segment's end moves, and `cluster/invariants.cpp` allows just that.
 

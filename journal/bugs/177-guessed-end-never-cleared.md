@@ -7,6 +7,6 @@ One of two feeds was closed while the other went on. After a recovery its end wa
 **Fix.** A version from the plan's own past is no second history. The feeds of which it may have more are sealed again, with its disks, and the others stay as they are (`extend_feeds`).
 So its later rounds are added too, where before they stayed in a fork. And a redundant fork that has shown a guessed end now clears the guess.
 
-**Test.** `AGuessedEnd` in tests/sim/what_versions_keep_test.cpp, and tests/bugs/177_*.py.
+**Test.** `AGuessedEnd` in tests/sim/recovery/what_versions_keep_test.cpp, and tests/system/recovery/guessed_end_is_cleared_when_disks_return.py.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -7,7 +7,7 @@ An ended run lost its output's three machines together with etcd. All of its inp
 **Fix.** One that has ended mends its outputs once its feeds are sealed (`may_be_mended`). A disk that comes back can only add to that input.
 One that was under way has to be stopped first.
 
-**Test.** `tests/bugs/178_*.py`.
+**Test.** `tests/system/recovery/output_of_a_barred_run_is_made_again.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@ its fork came back when etcd was lost while one machine had missed both deletion
 **Fix.** The comparison begins again whenever a feed of the fork ends elsewhere, or either plan is fenced anew, and nothing is deleted in a step that changes
 the fork. A tombstone takes over what its deleted forks' tombstones cover, and stops sparing once the fork that it left has been deleted (`join_deletions`).
 
-**Test.** `ForkLeftovers` in tests/sim/what_versions_keep_test.cpp.
+**Test.** `ForkLeftovers` in tests/sim/recovery/what_versions_keep_test.cpp.
 
 **Found by** the review that listed the known bugs at c29404f.

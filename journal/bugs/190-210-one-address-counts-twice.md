@@ -17,10 +17,10 @@ for each start, so it also tells a cluster from a copy of it, which has the same
 | requests | the coordinator |
 | archive workers | the agent that would start one |
 
-A coordinator ignores a report whose map is not of its own history, and an agent reports only to one that [writes to its own etcd](bug-326-agents-of-a-copy-call-the-original.md).
+A coordinator ignores a report whose map is not of its own history, and an agent reports only to one that [writes to its own etcd](326-agents-of-a-copy-call-the-original.md).
 A second live agent at one address is also refused: it stays down, and status names both machines.
 
-**Tests.** `tests/bugs/190_*.py`, `tests/bugs/210_*.py`, `tests/sim/misrouting_test.cpp`, and `Roll.ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives`.
+**Tests.** `tests/system/logs/one_address_counts_once_in_a_quorum.py`, `tests/system/security/acked_input_survives_misrouted_members.py`, `tests/sim/logs/misrouting_test.cpp`, and `Roll.ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives`.
 
 **Cost.** The protocol changes, by up to nine bytes in those messages. A client must have heard of an agent's restart before it can use that agent.
 

@@ -7,7 +7,7 @@
 **Fix.** The schedule's age is never given as more than 60 years. A resumption that would need more is refused, and names the least rate. If the plan does not
 show how far the run is, it fails with that message instead, and can be resumed.
 
-**Test.** `tests/bugs/191_slow_resume_stops_every_run.py`.
+**Test.** `tests/system/failover/slow_resumption_spares_other_runs.py`.
 
 **Cost.** After twelve hours at 20,000 rounds a second, the least rate is 0.5.
 

@@ -7,7 +7,7 @@
 **Fix.** Every hang since the checkpoint is remembered, and its patience holds for all rounds up to its own (`agent/cell/supervisor`). The plan carries them too, since the node may be moved or its agent restarted (`cluster/hangs.hpp`).
 So patience never shrinks while the run is stuck.
 
-**Test.** `tests/bugs/192_two_slow_rounds_rewind_for_ever.py`, with its case `moved`.
+**Test.** `tests/system/failover/run_gets_past_two_slow_rounds.py`, with its case `moved`.
 
 **Cost.** A field more in the plan and in a node's report.
 

@@ -7,7 +7,7 @@
 **Fix.** A connection that is receiving a long message says so four times a second, to its owner and to the sender (`linux/network/tcp_connection`). Heads, writers, readers,
 trunks, snapshots and requests count that as an answer. It takes 32 KiB each time, so a path that only drips is still given up.
 
-**Test.** `tests/bugs/193_large_frames_never_cross_a_slow_network.py`.
+**Test.** `tests/system/failover/large_frames_cross_a_slow_network.py`.
 
 **Cost.** One more kind of message on the wire.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A node lets go as soon as its generation is over (`Node::leave`).
 
-**Test.** `tests/bugs/194_rewind_waits_for_its_own_memory.py`.
+**Test.** `tests/system/failover/rewind_does_not_wait_for_its_own_memory.py`.
 
 **Cost.** Such a machine may still ask before its nodes have let go. The rewind then takes a second try, a second later.
 

@@ -6,7 +6,7 @@ The path to one member dropped large packets. It had no byte of either log, and 
 
 **Fix.** The head reports what it had committed a second ago. A member that has not synced that much gets no credit, and status names it.
 
-**Test.** `tests/bugs/196_*.py`.
+**Test.** `tests/system/status/member_with_no_copy_is_a_problem.py`.
 
 **Cost.** One more number in a report. Status is not clean while a member's disk is over a second behind.
 

@@ -7,7 +7,7 @@ With no room for outputs and checkpoints the graph could not read its input, so 
 **Fix.** With `--retain`, the coordinator tells each feed's head how far it may go: as far as leaves room on every member for the outputs and checkpoints, and
 always a little beyond the graph (`coordinator/runs/feed_limits.hpp`). Status and `feed` say when that holds a feed back.
 
-**Test.** `tests/bugs/197_*.py`.
+**Test.** `tests/system/disks/retained_run_goes_on_with_its_feed_ahead.py`.
 
 **Cost.** On a disk that is nearly full, such a feed waits sooner: room stays free for the output of the input that is there, and for checkpoints.
 A field more in a directive.

@@ -8,7 +8,7 @@
 `audit`, `replay` and `import` refuse an archive with an unlisted file, but for those that `--graph` or `--plugin` name, and for the drafts, checkpoints and
 fingerprints that an export can leave behind, which nothing reads.
 
-**Test.** `tests/bugs/212_planted_plugin_in_audited_archive_runs.py`; `tests/cli/archive_test.py` has other places and other ways to name the graph.
+**Test.** `tests/system/security/planted_plugin_in_an_archive_never_runs.py`; `tests/system/archives/archive_test.py` has other places and other ways to name the graph.
 
 **Cost.** Notes of one's own must be kept outside the archive's folder.
 

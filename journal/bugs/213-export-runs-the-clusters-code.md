@@ -7,7 +7,7 @@
 **Fix.** It is run again only if all its stages are this program's own, or if the user says `--trust-code`. That is decided again just before the run, so neither
 the notes of an unfinished export nor the cluster's plan can change it.
 
-**Test.** `tests/bugs/213_export_hands_signing_key_to_cluster.py`. The tests in `tests/cli/archive_test.py` that need a plugin to be run again now say `--trust-code`.
+**Test.** `tests/system/security/export_keeps_the_signing_key_from_the_cluster.py`. The tests in `tests/system/archives/archive_test.py` that need a plugin to be run again now say `--trust-code`.
 
 **Cost.** By default such an export is like a `--quick` one: it has the run's own checkpoints and fingerprints, and only `audit` shows that it can be repeated.
 

@@ -8,7 +8,7 @@
 another user's files, or was open and has files that anybody may write; and a way to it that another user has laid in a folder like `/tmp`.
 Clients refuse another user's `--dir`, unless they are root's.
 
-**Test.** `tests/bugs/215_run_obeys_a_folder_of_another_user.py`, `tests/bugs/216_any_local_user_reads_a_run_folder.py` and `tests/cli/private_folder_test.py`.
+**Test.** `tests/system/security/run_refuses_another_users_folder.py`, `tests/system/security/other_users_cannot_read_a_run_folder.py` and `tests/system/security/private_folder_test.py`.
 
 **Cost.** A folder cannot be shared between users; export the run instead. Root can still read a user's stopped cluster, but not start it.
 

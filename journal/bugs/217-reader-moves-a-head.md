@@ -4,6 +4,6 @@
 
 **Fix.** A refused writer is no sender, and does not keep a feed open.
 
-**Test.** `tests/bugs/217_*.py`.
+**Test.** `tests/system/security/reader_cannot_move_a_feed.py`.
 
 **Found by** the review that listed the known bugs at c29404f.

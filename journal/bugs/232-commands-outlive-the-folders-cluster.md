@@ -4,6 +4,6 @@ They ask for status with no time limit, so as to outlast any failure. But the cl
 
 Every question and order to such a cluster, and the wait for a run's logs, now looks at the folder's lock, and exits 1 once it is free. The same command resumes a replay or an import.
 
-Test: `tests/bugs/232_audit_hangs_when_the_folders_cluster_ends.py`.
+Test: `tests/system/archives/audit_ends_when_the_folders_cluster_does.py`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -7,7 +7,7 @@
   Only then does it make `sockets/ready`, the link by which agents and clients reach etcd, so a client that starts together with `run` never sees them.
 - A recovery took absent machines' addresses from the plans on the disks. It no longer does.
 
-Tests, in `tests/bugs`: `233_delete_in_a_copy_deletes_the_original.py`, `234_feed_to_a_copy_goes_into_the_original.py`, and `233_started_copy_dials_the_original.py` with its cases.
+Tests: `tests/system/copies/delete_in_a_copy_spares_the_original.py`, `tests/system/copies/feed_to_a_stopped_copy_spares_the_original.py`, and `tests/system/copies/started_copy_never_dials_the_original.py` with its cases.
 Cost: one more write to etcd at each start. Status has no address for a machine that has been away since then.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -6,7 +6,7 @@ A checksum now never counts as a comparison. An export also writes 16 bytes of e
 An earlier archive has none. There the rest of the block is made by a second re-run, and the whole is hashed; if that does not match, the verdict is `could not tell`.
 To run whole blocks always was rejected: a span would need input from outside it, and a difference beside the span would count against it.
 
-Test: `tests/bugs/236_archive_span_identical_though_bytes_differ.py`, for `audit` and `replay`, with and without digests.
+Test: `tests/system/archives/span_whose_bytes_differ_is_not_identical.py`, for `audit` and `replay`, with and without digests.
 Cost: an archive has 16 more bytes for each round of each output with frames of up to 512 KiB, and its export hashes those twice. The format is still 2.
 A span of an earlier archive reads and runs up to a block and a checkpoint's distance more at each end.
 

@@ -4,6 +4,6 @@ A replay's input lies in the run that it repeats, whose `--retain` and `delete` 
 
 Such a pin is now refused with exit code 2, and the message names the run to pin. A replay's own outputs are never trimmed, and need none.
 
-Test: `tests/bugs/237_pin_of_a_replay_keeps_no_input.py`, which now follows the message, and audits the replay after trimming. Cost: a pin no longer guards a replay against `delete`.
+Test: `tests/system/archives/pin_of_a_replay_keeps_its_input.py`, which now follows the message, and audits the replay after trimming. Cost: a pin no longer guards a replay against `delete`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -4,6 +4,6 @@ CLI11 converts whole numbers with `strtoull` in base 0, so a leading zero meant 
 
 `cli/command_line.hpp` replaces that one conversion with a decimal one, and every program includes it instead of CLI11. So it covers every option, present or future.
 
-Test: `tests/bugs/239_leading_zeros_make_rounds_octal.py`. Cost: `0x10` is now refused, as `read --from` always did.
+Test: `tests/system/cli/rounds_with_leading_zeros_are_decimal.py`. Cost: `0x10` is now refused, as `read --from` always did.
 
 **Found by** the review that listed the known bugs at c29404f.

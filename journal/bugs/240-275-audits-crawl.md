@@ -8,7 +8,7 @@ so it lapsed whenever reports and directives took longer than that.
 **Fix.** A barrier run has no such lead, and a run whose feed is silent has no excess. What the least pace owes now adds up, as far as one stretch (`coordinator/runs/rerun_pace`).
 The nodes keep their niceness of 10: that is a tenth of a share, and does not starve them.
 
-**Test.** `tests/bugs/240_audit_gives_way_to_a_silent_run.py`, and `RerunPace.KeepsItsLeastPaceThoughReportsAreSlow`. The checker's `pinned` (43293) and `coded_audited` (327739) held, at a load of up to 275 on 32 cores.
+**Test.** `tests/system/archives/audit_does_not_give_way_to_a_silent_run.py`, and `RerunPace.KeepsItsLeastPaceThoughReportsAreSlow`. The checker's `pinned` (43293) and `coded_audited` (327739) held, at a load of up to 275 on 32 cores.
 
 **Cost.** After a hold-up, a re-run may run one stretch at full speed beside a live run.
 

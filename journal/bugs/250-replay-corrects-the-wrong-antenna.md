@@ -4,7 +4,7 @@
 
 **Fix.** It is always compared, by the node that each filter bank's voltages come from, and the replay is refused if an antenna or a number has changed hands.
 
-**Test.** `tests/bugs/250_*.py`.
+**Test.** `radio/tests/system/correlator/replay_corrects_the_right_antenna.py`.
 
 **Cost.** A run with a control feed cannot be replayed with a re-sorted layout, even if it had no orders.
 

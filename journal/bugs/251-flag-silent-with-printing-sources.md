@@ -4,6 +4,6 @@
 
 **Fix.** A feed with a source that has reached its cap counts as heard, and is never taken for silent itself.
 
-**Test.** `tests/bugs/251_*.py`, and `AttendantTest.CountsAnAntennaThatTheClusterHoldsBackAsHeardAndNeverFlagsIt`.
+**Test.** `radio/tests/system/attendant/dead_antenna_is_flagged_with_printing_sources.py`, and `AttendantTest.CountsAnAntennaThatTheClusterHoldsBackAsHeardAndNeverFlagsIt`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -5,6 +5,6 @@
 **Fix.** On a conflict it reads the log, and goes on past rounds that are all flags, or have been trimmed meanwhile. It says how many. Any other conflict is still refused.
 A jump in time beyond `--max-gap` is accepted if the log's flags have got as far.
 
-**Test.** `tests/bugs/252_*.py`.
+**Test.** `radio/tests/system/vdif/feed_goes_on_when_its_antenna_returns.py`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -6,6 +6,6 @@ MeerKAT's turned stale by themselves after 22.8 hours.
 
 **Fix.** `stale` is always reported, and the other two in any second with nothing taken. Stamps are unwrapped about where the stream is.
 
-**Test.** `tests/bugs/253_*.py`, and `Spead.AndAreFollowedThroughEveryWrap`.
+**Test.** `radio/tests/system/packets/dropped_stream_is_reported.py`, and `Spead.AndAreFollowedThroughEveryWrap`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -6,7 +6,7 @@ Its samples were logged at full weight, and the true station was dropped when it
 
 **Fix.** A receiver keeps to the stream whose samples it took first. It says so when it first leaves another out, and each second in which there is nothing else.
 
-**Test.** `tests/bugs/254_*.py`, and `Packets.AnotherStationIsNotMixedInEvenIfTheFirstIsSilent`, which replaces a test that asked for the takeover.
+**Test.** `radio/tests/system/packets/another_antennas_samples_are_left_out.py`, and `Packets.AnotherStationIsNotMixedInEvenIfTheFirstIsSilent`, which replaces a test that asked for the takeover.
 
 **Cost.** A digitiser that is replaced by one with another address or station needs its receiver restarted.
 

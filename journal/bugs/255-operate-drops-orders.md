@@ -4,6 +4,6 @@
 
 **Fix.** It reads on for up to 2 s, and exits 1 if there is an order, or if the run had ended before it began and its input is still open.
 
-**Test.** `tests/bugs/255_*.py`.
+**Test.** `radio/tests/system/attendant/operate_fails_with_orders_unlogged.py`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -7,7 +7,7 @@ A source had 0.36 of its flux, at full weight.
 **Fix.** The decoder flags and counts a frame in which more than 1 value in 16 has an outermost code, with a margin for chance. Well-set noise has 1 in 50 to 100.
 MeerKAT's two outermost codes are flagged under every shift.
 
-**Test.** `tests/bugs/256_*.py`, and `Spead.WhatTheDigitiserClippedIsFlaggedUnderEveryShift`.
+**Test.** `radio/tests/system/correlator/clipped_4_bit_digitiser_loses_weight.py`, and `Spead.WhatTheDigitiserClippedIsFlaggedUnderEveryShift`.
 
 **Cost.** Such a recording gives other frames than it did. Clipping below the threshold, which costs up to about 5% of the flux, is not seen.
 

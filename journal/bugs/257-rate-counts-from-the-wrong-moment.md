@@ -6,7 +6,7 @@ A source had a phase of 50 degrees at 22 GHz.
 
 **Fix.** Both are taken at the middle. Runs and archives carry their stages' code, so earlier ones audit as before.
 
-**Test.** `tests/bugs/257_*.py`.
+**Test.** `radio/tests/system/correlator/delay_rate_counts_from_its_order.py`.
 
 **Cost.** A new run with a `rate` has other bits than an earlier one, so the digest in `SameBits.FromTheFilterBank` has changed.
 

@@ -4,7 +4,7 @@
 
 **Fix.** `correlator` tells the label stage how long the rings take to fill, as `settling`. An integration that begins sooner after a late start is labelled idle.
 
-**Test.** `tests/bugs/259_*.py`.
+**Test.** `radio/tests/system/correlator/replays_first_integration_is_the_same.py`.
 
 **Cost.** A graph file that was written earlier allows one round; write it again, or give `settling`.
 

@@ -4,10 +4,10 @@ Packets were logged 2 s late at full weight, and true ones were then dropped as 
 
 **Cause.** A packet after a gap waited until the receiver's clock had caught up with it.
 
-**Fix.** It is judged by when it arrived, against the packet that came soonest (see [508](bug-508-true-stream-refused.md)), with a quarter of a second for jitter.
+**Fix.** It is judged by when it arrived, against the packet that came soonest (see [508](508-true-stream-refused.md)), with a quarter of a second for jitter.
 Stamps that have been refused stay refused, so that they do not grow into the allowance for drift.
 
-**Test.** `tests/bugs/260_*.py`, and `Packets.StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast`.
+**Test.** `radio/tests/system/packets/stamps_that_jump_ahead_are_left_out.py`, and `Packets.StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast`.
 
 **Cost.** If the new stamps are the right ones, and are not the host's UTC, the receiver has to be restarted. A smaller step cannot be told from jitter.
 

@@ -4,6 +4,6 @@
 
 **Fix.** It allows for the round trip, which it takes to be the shorter of its last two. One slow answer still means that the log had no head.
 
-**Test.** `tests/bugs/261_*.py`.
+**Test.** `radio/tests/system/packets/receive_logs_over_a_long_link.py`.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -8,6 +8,6 @@ All machines were off for 75 s while the digitisers went on. The new receivers c
 At round 0 UTC counts only if the start is not from before the run was submitted, so a wrong `--start` is still refused. `feed --vdif` goes by UTC too.
 An agent now notes when its head last committed samples that are not flags, and status quotes a source that complains while there are none.
 
-**Test.** `tests/bugs/262_*.py`, and `Packets.TheWallClockVouchesForALateStartAndForNoLaterJump`.
+**Test.** `radio/tests/system/packets/night_goes_on_after_a_long_power_cut.py`, and `Packets.TheWallClockVouchesForALateStartAndForNoLaterJump`.
 
 **Found by** the review that listed the known bugs at c29404f.

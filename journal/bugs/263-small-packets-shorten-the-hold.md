@@ -4,7 +4,7 @@
 
 **Fix.** Only samples are counted, so the limit is one of time.
 
-**Test.** `tests/bugs/263_*.py`.
+**Test.** `radio/tests/system/packets/small_packets_get_the_whole_hold.py`.
 
 **Cost.** Each packet that is held takes about 100 bytes beyond its samples.
 

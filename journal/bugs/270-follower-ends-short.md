@@ -7,6 +7,6 @@ had noticed. It asked the head for the end, and took any answer as confirming th
 
 **Fix.** An answer beyond the plan's last round shows that the plan is old, and the follower waits. The seed passes at c29404f with this change alone.
 
-**Test.** `AFollowerDoesNotEndWhereTheRunDidBeforeItWasResumed` in tests/sim/after_etcd_is_lost_test.cpp.
+**Test.** `AFollowerDoesNotEndWhereTheRunDidBeforeItWasResumed` in tests/sim/recovery/after_etcd_is_lost_test.cpp.
 
 **Found by** the review that listed the known bugs at c29404f.

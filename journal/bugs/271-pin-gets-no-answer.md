@@ -6,6 +6,6 @@
 
 **Fix.** Such a pin is refused, with that reason. The seed passes at c29404f with this change alone.
 
-**Test.** `APinOfARunThatCannotStartIsRefused` in tests/sim/after_etcd_is_lost_test.cpp.
+**Test.** `APinOfARunThatCannotStartIsRefused` in tests/sim/recovery/after_etcd_is_lost_test.cpp.
 
 **Found by** the review that listed the known bugs at c29404f.

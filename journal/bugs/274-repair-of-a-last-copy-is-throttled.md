@@ -13,7 +13,7 @@ A third copy still gets only what the live runs leave over, and at least 16 MiB/
 Seed 366572 kept `repair`, and broke `progress` when the 12 GB disks filled. Neither was run on an idle host. To lift the throttle for third copies too was not tried:
 it would take from the live run what docs/sizing.md promises it.
 
-**Test.** `Repair.IsThrottledUnlessOnlyOneCopyIsLeft`, for the last copy. `tests/bugs/274_third_copy_lags_a_fast_run.py` runs that seed, but only when asked, since it is so heavy. A version of 40 MiB/s did not show the bug.
+**Test.** `Repair.IsThrottledUnlessOnlyOneCopyIsLeft`, for the last copy. `tests/system/logs/third_copy_keeps_up_with_a_fast_run.py` runs that seed, but only when asked, since it is so heavy. A version of 40 MiB/s did not show the bug.
 
 **Cost.** A live run may fall behind while a last copy is being doubled. A directive has a field more.
 

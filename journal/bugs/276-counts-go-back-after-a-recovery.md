@@ -8,7 +8,7 @@
 A status goes out once two of them have its counts. The plan does not change for this, and peaks are sent only when one has risen.
 A kept end is only ever shown, and only while the end of its own epoch is in doubt, so it decides nothing, and another history's is ignored.
 
-**Tests.** `tests/bugs/276_peak_goes_back_after_a_recovery.py`, which was seen to fail before, and `CountsThatWereShown` in `tests/sim/after_etcd_is_lost_test.cpp`.
+**Tests.** `tests/system/status/peak_outlasts_a_recovery.py`, which was seen to fail before, and `CountsThatWereShown` in `tests/sim/recovery/after_etcd_is_lost_test.cpp`.
 
 **Cost.** Reports and directives have new fields, so the wire version is 9. A run's folder may have one more small file, `shown`, which earlier programs ignore.
 A status of a run that is moving costs a sync on three machines, and waits for two of them: for at most a second, and not for a disk that is full or hung.

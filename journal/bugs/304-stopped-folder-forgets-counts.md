@@ -6,6 +6,6 @@
 
 **Fix.** It takes the peaks, the nodes' rounds and the flagged counts from the plan (`linux/cluster/last_status`).
 
-**Test.** `tests/bugs/304_stopped_folder_forgets_peaks_and_rounds.py`.
+**Test.** `tests/system/status/stopped_folder_keeps_peaks_and_rounds.py`.
 
 **Found by** the promise check (`copied`, seed 852713).

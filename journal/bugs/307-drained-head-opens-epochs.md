@@ -6,6 +6,6 @@ While a drained head waited for a warm standby, its log got 25 new segments a se
 
 **Fix.** Only the other members count.
 
-**Test.** `tests/bugs/307_*.py`.
+**Test.** `tests/system/logs/drained_head_opens_few_epochs.py`.
 
 **Found by** an independent tester of the log, who attacked the fix of 130.

@@ -6,6 +6,6 @@
 
 **Fix.** The machines' `counters` files are read too, for restarts and peaks (`linux/cluster/last_status`).
 
-**Test.** `tests/bugs/308_stopped_folder_lowers_restarts.py`.
+**Test.** `tests/system/status/stopped_folder_keeps_restarts.py`.
 
 **Found by** the promise check.

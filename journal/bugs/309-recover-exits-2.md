@@ -6,6 +6,6 @@
 
 **Fix.** It says so of that run, and goes on.
 
-**Test.** `tests/bugs/309_recover_fails_when_an_audit_ends.py`.
+**Test.** `tests/system/recovery/recover_succeeds_when_an_audit_ends.py`.
 
 **Found by** the promise check.

@@ -6,6 +6,6 @@
 
 **Fix.** A feed is compared by its own end (`ClusterReader::check_history`).
 
-**Test.** `tests/bugs/311_follower_gives_up_after_a_plain_restart.py`.
+**Test.** `tests/system/logs/follower_goes_on_after_a_plain_restart.py`.
 
 **Found by** the promise check.

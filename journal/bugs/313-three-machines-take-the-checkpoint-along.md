@@ -2,7 +2,7 @@
 
 **Open.** If three machines are off at once, and have all copies of a checkpoint and of the input before it, the graph waits for one of them; the feeds go on, and nothing is lost. Bring one back.
 
-**Cause.** [The promise](../docs/promises.md#when-it-makes-progress) asks only for the input since the last checkpoint. But a checkpoint is on three machines, and input from a time when
+**Cause.** [The promise](../../docs/promises.md#when-it-makes-progress) asks only for the input since the last checkpoint. But a checkpoint is on three machines, and input from a time when
 the cluster was small is on as few.
 
 **Why no fix is possible.** A node's state at round `r` depends on all of its input before `r`. So the machines that are up must have either a checkpoint and the input since, or all the input.
@@ -11,6 +11,6 @@ copied to it: if the old machines go off in that moment, the state is on no mach
 
 More copies would narrow that window, but not close it, and on 600 machines would mean 599 copies of every checkpoint. The test's own case, three machines lost together, is beyond the two that promise 5 allows for.
 
-**Test.** `tests/bugs/313_*.py`, which is expected to fail.
+**Test.** `tests/system/failover/graph_goes_on_after_losing_three_checkpoint_holders.py`, which is expected to fail.
 
 **Found by** the promise check (`depleted`, seed 31840).

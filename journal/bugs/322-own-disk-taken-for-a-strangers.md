@@ -2,7 +2,7 @@
 
 It had saved a plan while its cluster listed only one machine, and had stopped before it was listed itself.
 
-**Cause.** The fix of [170](bug-170-disk-of-a-lone-machine.md) took every unknown disk with such a plan for a stranger's.
+**Cause.** The fix of [170](170-disk-of-a-lone-machine.md) took every unknown disk with such a plan for a stranger's.
 
 **Fix.** It is one only if the plan is not of this cluster's history.
 

@@ -6,10 +6,10 @@ A snapshot was restored beside a live cluster. An agent that was started on it c
 
 **Fix.** An agent reports to nobody until it has seen its own etcd written to: a pulse, or a new map. In a copy there is none, so it takes over there.
 
-**Test.** `tests/bugs/326_*.py`. Its case `stranger` failed before.
+**Test.** `tests/system/copies/agents_of_a_copy_never_call_the_original.py`. Its case `stranger` failed before.
 
 **Cost.** An agent that starts beside a live coordinator joins about a tenth of a second later. If every agent has just started and the last coordinator's address is silent, the next takes over 1.5 s later.
 
-The simulator's agents left this wait out at first; see [442](bug-442-sick-machines-found-late.md).
+The simulator's agents left this wait out at first; see [442](442-sick-machines-found-late.md).
 
 **Found by** its author, while going through each kind of connection for 190.

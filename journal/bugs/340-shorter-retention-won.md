@@ -7,7 +7,7 @@ had never heard of the long one. It was found by reading.
 
 **Fix.** A plan keeps the retention of every submission that no later one knew of (`Plan::retentions`), as it keeps pins, and the longest stands.
 
-**Test.** `TheLongestOfRivalRetentionsStandsInWhateverOrderTheyMeet` in tests/coordinator/reconcile_test.cpp.
+**Test.** `TheLongestOfRivalRetentionsStandsInWhateverOrderTheyMeet` in tests/unit/cluster/reconcile_test.cpp.
 
 **Cost.** The plan's encoding has changed.
 

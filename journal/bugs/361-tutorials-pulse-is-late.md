@@ -4,6 +4,6 @@
 
 **Fix.** It reads the graph's lag, and allows for it.
 
-**Test.** `radio/tests/discovery_test.py` now asks for the very time at which the pulse was planted.
+**Test.** `radio/tests/system/correlator/discovery_test.py` now asks for the very time at which the pulse was planted.
 
 **Found by** the review that listed the known bugs at c29404f, as a suspicion.

@@ -6,7 +6,7 @@ Two stations reached one port. After a restart, or as a standby, a receiver took
 
 **Fix.** One that finds several streams under way takes none, and says so, which status shows. `--sender`, or the new `--station`, chooses. Nor does a stray packet become the stream by coming first.
 
-**Test.** `tests/bugs/365_*.py`, `tests/bugs/504_*.py`, `Packets.OfTwoStationsThatAreBothSendingAlreadyNeitherIsChosenByChance` and `Packets.AStrayOfAnotherStationDoesNotBecomeTheStream`.
+**Test.** `radio/tests/system/packets/new_receiver_takes_no_other_station.py`, `radio/tests/system/packets/next_receiver_takes_no_other_station.py`, `Packets.OfTwoStationsThatAreBothSendingAlreadyNeitherIsChosenByChance` and `Packets.AStrayOfAnotherStationDoesNotBecomeTheStream`.
 
 **Cost.** Such a set-up logs nothing until one of those options is given. A receiver that hears only the wrong station at its start cannot know that without them.
 

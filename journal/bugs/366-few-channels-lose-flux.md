@@ -6,7 +6,7 @@
 
 **Fix.** With `moving_window`, a filter bank shifts its window by that part too. `correlator` sets it wherever it used to warn.
 
-**Test.** `radio/tests/fringe_test.py`, which now asks for the flux and not for the warning.
+**Test.** `radio/tests/system/correlator/fringe_test.py`, which now asks for the flux and not for the warning.
 
 **Cost.** Such a graph works out its window in every round, and has other bits than it had. No other changes.
 

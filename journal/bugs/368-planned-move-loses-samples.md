@@ -4,7 +4,7 @@
 
 **Fix.** A source that says how warm it is, as `receive` does, gets a standby for as long as its head is to move. If that one fails, the head moves at once, as before.
 
-**Test.** `tests/bugs/368_*.py`, also with a command that cannot run twice.
+**Test.** `tests/system/sources/planned_move_loses_no_sample.py`, also with a command that cannot run twice.
 
 **Cost.** A second receiver for a moment, and a drain waits for it.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A session that has ever been answered goes on trying. Any other gives up after 3 s, which outlasts a failover. Readers and feeds give up only if none of three members takes their connection (`linux/cluster/client_session`).
 
-**Test.** `tests/bugs/381_stranger_at_a_dead_port_ends_the_run.py`.
+**Test.** `tests/system/security/stranger_at_a_dead_port_cannot_end_the_run.py`.
 
 **Cost.** A command that meets agents of another version says so 3 s later.
 

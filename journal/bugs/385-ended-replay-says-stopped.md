@@ -6,6 +6,6 @@
 
 **Fix.** It keeps the last one in which the run had ended (`await_seals`).
 
-**Test.** `tests/bugs/385_ended_replay_says_it_was_stopped.py`.
+**Test.** `tests/system/archives/ended_replay_succeeds_though_etcd_is_lost.py`.
 
 **Found by** the review that listed the known bugs at c29404f, as a suspicion.

@@ -6,6 +6,6 @@
 
 **Fix.** The same check is made of every file that is written to an archive (`linux/disk/archive_folder`).
 
-**Test.** `tests/linux/archive_folder_test.cpp`.
+**Test.** `tests/unit/linux/archive_folder_test.cpp`.
 
 **Found by** the review that listed the known bugs at c29404f, as a suspicion.

@@ -7,6 +7,6 @@ added nothing, and the next step struck it off for that reason.
 
 **Fix.** A former holder that would be struck off is not listed.
 
-**Test.** `AFormerHolderOfAShardThatAnotherHasInFullDoesNotKeepThePlanChanging` in tests/sim/redundancy_test.cpp.
+**Test.** `AFormerHolderOfAShardThatAnotherHasInFullDoesNotKeepThePlanChanging` in tests/sim/logs/redundancy_test.cpp.
 
 **Found by** the simulator, seed 1831, which ran for minutes.

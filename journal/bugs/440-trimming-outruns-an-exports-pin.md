@@ -6,6 +6,6 @@
 
 **Fix.** It asks for a pin from round 0, and the coordinator begins an export's pin wherever trimming has got to (`coordinator/checkpoints/pins`).
 
-**Test.** `tests/sim/leased_pin_test.cpp`.
+**Test.** `tests/sim/runs/leased_pin_test.cpp`.
 
-**Found by** `tests/faults/overtaken_export_test.py`.
+**Found by** `tests/system/archives/overtaken_export_test.py`.

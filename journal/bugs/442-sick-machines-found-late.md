@@ -1,6 +1,6 @@
 # 442: a sick machine was set aside late, or taken back too soon
 
-**How it showed.** The fix of [326](bug-326-agents-of-a-copy-call-the-original.md) has an agent wait for a pulse before it reports. With that wait the simulator's draws fell otherwise, and cases of `OneSick` missed their limits,
+**How it showed.** The fix of [326](326-agents-of-a-copy-call-the-original.md) has an agent wait for a pulse before it reports. With that wait the simulator's draws fell otherwise, and cases of `OneSick` missed their limits,
 so the simulator's agents were made to leave it out. The wait was never the cause: over other draws, `Loss` failed 11 times in 100, and `LongStutterOnTheCoordinator` 4 times in 10.
 
 **Causes and fixes.** The exception is gone, and the limits are as they were.
@@ -14,7 +14,7 @@ so the simulator's agents were made to leave it out. The wait was never the caus
 
 The crash of the `Housekeeping` tests was their own. They made a feed's client before the run had logs, which no command does.
 
-**Tests.** `OneSickByChance` and `OneThatHearsNothingIsNotTakenBackByANewCoordinator`, in `tests/sim/stragglers_test.cpp`. They take the place of the script that turned the wait on.
+**Tests.** `OneSickByChance` and `OneThatHearsNothingIsNotTakenBackByANewCoordinator`, in `tests/sim/failover/stragglers_test.cpp`. They take the place of the script that turned the wait on.
 
 **Cost.** After a break in its network of 0.1 to 0.5 s, a machine is out for 4 s and not 1. A coordinator that was deposed for its silence is out for a second longer.
 

@@ -6,6 +6,6 @@ Each start was refused, since more flags had been logged before its first frame 
 
 **Fix.** The agent keeps what it has sent until that is acknowledged. After a conflict it compares that with the log, and goes on past flags. So does `feed`, as a source.
 
-**Test.** `tests/bugs/501_*.py`, also through `feed`.
+**Test.** `radio/tests/system/attendant/printing_source_returns.py`, also through `feed`.
 
 **Found by** an independent tester of the sources.

@@ -6,6 +6,6 @@ With a graph that is no correlator, true packets were refused as `early` after a
 
 **Fix.** The clock takes its rate from the packets.
 
-**Test.** `tests/bugs/502_*.py`.
+**Test.** `radio/tests/system/packets/real_vdif_runs_at_its_own_rate.py`.
 
 **Found by** an independent tester of the sources.

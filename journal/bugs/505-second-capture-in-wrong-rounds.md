@@ -6,7 +6,7 @@ It exited 0, with the first seconds dropped and the rest acknowledged that much 
 
 **Fix.** That is refused once the feed has rounds. The message gives the stream's first stamp.
 
-**Test.** `tests/bugs/505_*.py`, for both formats and `feed --vdif`.
+**Test.** `radio/tests/system/captures/second_capture_lands_in_its_own_rounds.py`, for both formats and `feed --vdif`.
 
 **Cost.** To resume such a file, its start has to be given.
 

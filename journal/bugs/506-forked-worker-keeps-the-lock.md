@@ -6,6 +6,6 @@ Reading the folder never returned, and it could not be started again.
 
 **Fix.** The lock has a descriptor of its own, which a forked child gives up at once.
 
-**Test.** `tests/bugs/506_*.py`.
+**Test.** `tests/system/cli/closed_cluster_is_unlocked_despite_a_forked_worker.py`.
 
 **Found by** an independent tester of the Python package.

@@ -6,7 +6,7 @@ It exited 2 if the antenna came up later than `--max-gap`, or after the first fl
 
 **Fix.** Flags vouch from round 0 too, by an end that is asked for afresh. Trimmed rounds are passed over if it has only flags for the first of them.
 
-**Test.** `tests/bugs/509_*.py`.
+**Test.** `radio/tests/system/vdif/antenna_that_starts_late_is_taken.py`.
 
 **Cost.** A jump that is damage is refused about a second later.
 

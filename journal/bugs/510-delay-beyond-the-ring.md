@@ -4,6 +4,6 @@
 
 **Fix.** It refuses a delay that, with the antenna's own, could be more than that.
 
-**Test.** `tests/bugs/510_*.py`.
+**Test.** `radio/tests/system/attendant/delay_beyond_the_ring_is_refused.py`.
 
 **Found by** an independent tester of the correlator.

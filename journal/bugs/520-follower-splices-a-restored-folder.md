@@ -6,7 +6,7 @@
 
 **Fix.** It keeps that plan, and exits 1 unless the new one has the input of all that it has given (`linux/cluster/cluster_reader`).
 
-**Test.** `tests/bugs/520_follower_splices_a_restored_folder.py`.
+**Test.** `tests/system/recovery/follower_refuses_a_restored_folder.py`.
 
 **Cost.** After a restart a follower waits until the feeds are sealed. It also stops if the same samples are fed again, since it cannot tell.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The notes have the run's plan. The export is refused, as it resumes and again before it signs, unless the run still has that input.
 
-**Test.** `tests/bugs/521_export_resumed_on_another_history.py`.
+**Test.** `tests/system/archives/resumed_export_keeps_to_one_history.py`.
 
 **Cost.** An export that an earlier version left unfinished has to be begun again.
 

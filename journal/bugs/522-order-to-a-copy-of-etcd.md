@@ -7,7 +7,7 @@
 **Fix.** Before its first order or frame, a client waits to see the coordinator's pulse change in the etcd that it was given (`ClientSession::await_pulse`).
 Nobody writes to a copy.
 
-**Test.** `tests/bugs/522_order_to_a_restored_copy_reaches_the_original.py`.
+**Test.** `tests/system/copies/order_to_a_restored_copy_spares_the_original.py`.
 
 **Cost.** Up to a tenth of a second more for each such command. A new `feed` waits while there is no coordinator, or etcd takes no writes. Sources do not.
 

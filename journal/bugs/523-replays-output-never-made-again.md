@@ -6,7 +6,7 @@
 
 **Fix.** While one has lost rounds, the run that it repeats is opened. If that still has the input, the replay holds it again, and is mended like any run (`can_borrow`). If not, the rounds stay lost, and status says so.
 
-**Test.** `tests/bugs/523_replays_output_is_never_made_again.py`.
+**Test.** `tests/system/archives/replays_output_is_made_again.py`.
 
 **Cost.** While it is mended, the run that it repeats cannot be deleted.
 

@@ -6,7 +6,7 @@
 
 **Fix.** With `--plugin` or `--other-code`, the parameters of those stages are read from the graph's text again, and checked (`read_params_again`). Only the user's plugin is loaded for that, and none of the cluster's code.
 
-**Test.** `tests/bugs/524_audit_of_a_fixed_plugin_keeps_old_fallbacks.py`.
+**Test.** `tests/system/archives/audit_of_a_fixed_plugin_uses_its_fallbacks.py`.
 
 **Cost.** The plugin must load on the machine of the command.
 

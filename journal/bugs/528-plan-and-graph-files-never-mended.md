@@ -6,7 +6,7 @@ A bit flipped in that file on two disks, and status stayed clean. When the third
 
 **Fix.** An agent reads one open run's plan back every three seconds, and each graph every ten or more. A file that is damaged or gone is written again.
 
-**Test.** `tests/bugs/528_*.py`, both cases.
+**Test.** `tests/system/disks/plan_and_graph_are_scrubbed.py`, both cases.
 
 **Cost.** Those reads.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A folder in which no agent has started counts as new, and any folder gets at least the agents that the run waits for (`AnyCluster`).
 
-**Test.** `tests/bugs/529_interrupted_import_into_a_new_folder_hangs.py`.
+**Test.** `tests/system/archives/interrupted_import_into_a_new_folder_goes_on.py`.
 
 **Found by** an independent tester of the operator's tools.

@@ -6,7 +6,7 @@
 
 **Fix.** `run` first leaves a note beside them, and that version of the plan then counts as under way (`note_resumption`). `stop` writes its order to etcd before it starts the agents, so the run does not go on for a moment either.
 
-**Test.** `tests/bugs/530_stop_on_a_folder_does_nothing.py`.
+**Test.** `tests/system/cli/stop_on_a_folder_lasts.py`.
 
 **Cost.** If `run` dies between the note and the write, the run is called running until it is stopped or resumed.
 

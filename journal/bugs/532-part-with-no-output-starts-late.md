@@ -6,6 +6,6 @@
 
 **Fix.** It starts no later than those, unless that has been trimmed (`archive/export_plan`). Archives that were made before are as they were.
 
-**Test.** `tests/bugs/532_archive_refuses_its_own_first_rounds.py`.
+**Test.** `tests/system/archives/import_is_used_from_its_first_round.py`.
 
 **Found by** an independent tester of the operator's tools.

@@ -6,7 +6,7 @@
 
 **Fix.** The agents of a folder count the disk as full while 96 MiB are left, or an eighth of a small one. Small files, such as plans, are still written. So the run stalls, and status says why.
 
-**Test.** `tests/bugs/533_full_folder_cannot_be_emptied.py`.
+**Test.** `tests/system/disks/full_folder_can_be_emptied.py`.
 
 **Cost.** That room, and one `statvfs` for each write, under `run` alone. If another program fills the disk, room must still be made by hand.
 

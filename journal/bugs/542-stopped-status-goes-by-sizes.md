@@ -6,7 +6,7 @@
 
 **Fix.** Status reads every log file back, up to 32 GiB in all. Beyond that it checks their ends, and lists as a problem that it has not read the rest.
 
-**Test.** `tests/bugs/542_stopped_status_is_clean_with_every_copy_damaged.py`. Its case `middle` was seen to fail with only the first fix.
+**Test.** `tests/system/status/stopped_folder_names_damaged_copies.py`. Its case `middle` was seen to fail with only the first fix.
 
 **Cost.** The status of a stopped folder takes as long as reading it, and that of a larger one is never clean.
 

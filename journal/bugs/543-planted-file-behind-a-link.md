@@ -6,6 +6,6 @@
 
 **Fix.** An archive is refused if `code` is a link, or if a folder in it cannot be listed.
 
-**Test.** `tests/bugs/543_planted_plugin_behind_a_link_runs.py`.
+**Test.** `tests/system/security/planted_plugin_behind_a_link_never_runs.py`.
 
 **Found by** an independent tester of security.

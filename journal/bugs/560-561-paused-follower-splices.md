@@ -6,7 +6,7 @@ It had read beyond where a feed was then sealed, by `seal --accept-loss` or afte
 
 **Fix.** It is, if the log that it reads has itself ended the reader's epoch short of that (`has_cut_off`).
 
-**Tests.** `tests/bugs/560_*.py` and `tests/bugs/561_*.py`.
+**Tests.** `tests/system/recovery/paused_follower_fails_across_a_short_seal.py` and `tests/system/recovery/paused_follower_refuses_a_folders_snapshot.py`.
 
 **Cost.** A follower also exits 1 if it sleeps through two failures: one that seals a feed, and a later one that loses the output's machines.
 

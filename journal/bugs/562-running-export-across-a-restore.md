@@ -6,7 +6,7 @@
 
 **Fix.** Before it signs, it reads the run's plan afresh. That would miss only a history that was replaced and then put back again, both during one export.
 
-**Test.** `tests/bugs/562_*.py`.
+**Test.** `tests/system/archives/running_export_signs_one_history.py`.
 
 **Cost.** An export cannot be signed while etcd is down. The same command finishes it later.
 

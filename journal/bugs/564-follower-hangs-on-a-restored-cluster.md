@@ -6,6 +6,6 @@
 
 **Fix.** It exits 1 once the other history has gone on for 15 s with every machine in service up (`client/cluster_view`). While a machine is down it still waits, since that may bring the first history back.
 
-**Test.** `tests/bugs/564_*.py`.
+**Test.** `tests/system/recovery/follower_ends_on_a_restored_cluster.py`.
 
 **Found by** an independent tester, attacking the fix of 526.

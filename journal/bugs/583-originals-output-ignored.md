@@ -4,9 +4,9 @@ A run with no feed was restored and stopped. With the originals back, `read` exi
 
 **Cause.** Only a feed's seal noted that it rested on disks alone.
 
-**Fix.** An output's does too, if all of its members had restarted. Rounds beyond what they had then are taken back, as [176](bug-176-sealed-output-ignores-returning-disks.md)'s are.
+**Fix.** An output's does too, if all of its members had restarted. Rounds beyond what they had then are taken back, as [176](176-sealed-output-ignores-returning-disks.md)'s are.
 
-**Test.** `tests/bugs/583_*.py`.
+**Test.** `tests/system/recovery/original_disks_bring_their_output_back.py`.
 
 **Cost.** One more entry in the plan for each output, after each power cut.
 

@@ -6,7 +6,7 @@ Two of five machines failed while a feed was far ahead. The others made whole co
 
 **Fix.** The repair of a log that is being trimmed leaves one file's worth of room free, unless it is of a last copy.
 
-**Test.** `tests/bugs/584_*.py`.
+**Test.** `tests/system/disks/repair_leaves_room_for_outputs.py`.
 
 **Cost.** With under 64 MiB free, such a log gets its full redundancy only as trimming makes room. Status says so.
 

@@ -11,7 +11,7 @@ the head has `w` of them sync a mark, which says that rounds below it may be ack
 Where a mark is found, the seal asks for the full count of denials, and waits if need be. Where none is, the round needed every member, and one true denial ends the segment.
 After a recovery the marks are not relied on, since a seal that etcd has lost made none. `forget` says that an absent member is lost, and so counts it as before.
 
-**Tests.** `tests/bugs/586_*.py`, tests/sim/absent_and_old_test.cpp, and `SealHistories` and the model, which now allow two faults whoever is absent.
+**Tests.** `tests/system/recovery/coded_feed_keeps_its_end_with_two_losses.py`, tests/sim/recovery/absent_and_old_test.cpp, and `SealHistories` and the model, which now allow two faults whoever is absent.
 
 **Cost.** A coded acknowledgement waits up to 10 ms for the slowest member. While one lags or is dead, each takes a second sync, of one small file for all of a run's feeds.
 The wire version is 9, and a run's folder may have the file `witnessed`. Four whole copies wait for an absent member after a power cut, as three do.

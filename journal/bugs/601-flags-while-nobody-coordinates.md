@@ -4,7 +4,7 @@
 
 **Fix.** It waits until etcd has answered again for 3 s, or until half of `--hold` is used.
 
-**Test.** `tests/bugs/601_*.py`.
+**Test.** `tests/system/sources/standbys_samples_are_not_flagged_while_nobody_coordinates.py`.
 
 **Cost.** Without etcd, a feed with a standby is that much later after a gap.
 

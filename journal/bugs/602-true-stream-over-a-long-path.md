@@ -4,7 +4,7 @@
 
 **Fix.** Stamps that are up to 1 s behind UTC are believed at once, and those up to `--max-gap` behind once they have lasted 10 s.
 
-**Test.** `tests/bugs/602_*.py`.
+**Test.** `radio/tests/system/packets/true_stream_is_taken_over_a_long_path.py`.
 
 **Cost.** A stream that is behind UTC can jump forward by that much unnoticed.
 

@@ -4,6 +4,6 @@
 
 **Fix.** Until something has been acknowledged, it passes over only its own flags. What it passes over is counted.
 
-**Test.** `tests/bugs/603_*.py`.
+**Test.** `radio/tests/system/vdif/feed_fails_if_it_drops_a_file.py`.
 
 **Found by** an independent tester, who attacked the fix of 509.

@@ -4,6 +4,6 @@
 
 **Fix.** So does one that the stream reaches more than `--patience` after it came, if nothing has followed on from it.
 
-**Test.** `tests/bugs/604_*.py`.
+**Test.** `radio/tests/system/packets/stray_takes_no_true_packets_place.py`.
 
 **Found by** an independent tester, who attacked the fix of 507.

@@ -4,7 +4,7 @@
 
 **Fix.** It is forgotten once it has been silent for three times as long as it was heard.
 
-**Test.** `tests/bugs/605_*.py`.
+**Test.** `tests/system/sources/passing_station_bars_no_receiver.py`.
 
 **Cost.** If the one that falls silent for so long was the right one, the other is taken, unless `--sender` or `--station` is given.
 

@@ -4,6 +4,6 @@
 
 **Fix.** `feed` tells its agent how far it has got, and counts as heard while that rises.
 
-**Test.** `tests/bugs/606_*.py`.
+**Test.** `radio/tests/system/attendant/live_feed_source_returns.py`.
 
 **Found by** an independent tester, who attacked the fix of 501.

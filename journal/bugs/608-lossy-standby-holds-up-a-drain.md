@@ -4,6 +4,6 @@
 
 **Fix.** They are tried once it has not been warm for 10 s beside a head that is supplied, and status lists it.
 
-**Test.** `tests/bugs/608_*.py`.
+**Test.** `tests/system/sources/drain_ends_with_a_lossy_standby.py`.
 
 **Found by** an independent tester, who attacked the fix of 153 and 363.

@@ -4,7 +4,7 @@
 
 **Fix.** It is dropped one frame sooner. At the end, so is any after a gap that more than four earlier frames have followed.
 
-**Test.** `tests/bugs/610_*.py`.
+**Test.** `radio/tests/system/vdif/stray_65_ahead_or_near_the_end_is_left_out.py`.
 
 **Cost.** A damaged stamp on one of the last five frames may still pass for a gap.
 

@@ -2,10 +2,10 @@
 
 **How it showed.** `replay --graph --from 2000`, with the same text beside a newer plugin, exited 0 with other bytes than that graph gives.
 
-**Cause.** The graphs were compared with their fallbacks filled in, and those are the plugin's. The fix of [524](bug-524-other-code-keeps-old-fallbacks.md) had covered only `--plugin`.
+**Cause.** The graphs were compared with their fallbacks filled in, and those are the plugin's. The fix of [524](524-other-code-keeps-old-fallbacks.md) had covered only `--plugin`.
 
 **Fix.** The run's own text is read with the new plugins' fallbacks before the two are compared.
 
-**Test.** `tests/bugs/620_replay_of_a_graph_with_a_fixed_plugin_starts_new.py`.
+**Test.** `tests/system/archives/replay_with_a_fixed_plugin_starts_from_the_checkpoint.py`.
 
 **Found by** an independent tester, attacking the fix of 524.

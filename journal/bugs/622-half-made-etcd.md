@@ -6,6 +6,6 @@
 
 **Fix.** An etcd that has never answered, in a folder in which no agent has ever started, is begun anew. The first try lacked the first condition, and `EtcdClient.DataSurvivesARestart` caught that.
 
-**Test.** `tests/bugs/622_interrupted_first_start_wedges_the_folder.py`.
+**Test.** `tests/system/archives/import_goes_on_after_an_interrupted_first_start.py`.
 
-**Found by** an independent tester, attacking the fix of [529](bug-529-interrupted-import-waits.md).
+**Found by** an independent tester, attacking the fix of [529](529-interrupted-import-waits.md).

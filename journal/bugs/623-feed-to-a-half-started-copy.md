@@ -6,6 +6,6 @@
 
 **Fix.** It dials nobody while the head is down, and makes no detour through a machine that is down (`log/writer`).
 
-**Test.** `tests/bugs/623_*.py`.
+**Test.** `tests/system/copies/feed_to_a_copy_spares_the_originals_head.py`.
 
-**Found by** an independent tester, attacking the fix of [534](bug-534-order-waits-and-reaches-the-original.md).
+**Found by** an independent tester, attacking the fix of [534](534-order-waits-and-reaches-the-original.md).

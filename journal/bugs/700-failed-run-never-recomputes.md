@@ -7,6 +7,6 @@ Its input was there, and its stage had crashed only in a much later round.
 **Fix.** One that failed for a crash, a hang or a shortage is. An agent forgets a failure once the plan has it. If the replay fails too, it is given up until the run is next opened.
 A run that is not deterministic is never replayed, since that could give other bytes.
 
-**Test.** `tests/bugs/700_*.py`.
+**Test.** `tests/system/logs/failed_run_recomputes.py`.
 
 **Found by** an independent tester of the log.

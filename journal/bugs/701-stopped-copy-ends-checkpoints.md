@@ -6,6 +6,6 @@ The process that saves a large state was sent SIGSTOP. No checkpoint was ever co
 
 **Fix.** The node is told when its copy stops, and wakes it.
 
-**Test.** `tests/bugs/701_*.py`.
+**Test.** `tests/system/failover/checkpoints_go_on_after_a_stopped_copy.py`.
 
 **Found by** an independent tester of the log.

@@ -6,7 +6,7 @@ With `--retain` the run could then never be resumed.
 
 **Fix.** It stays for as long as its cut is wanted, and the scrub reads it again.
 
-**Test.** `tests/bugs/702_*.py`.
+**Test.** `tests/system/disks/checkpoints_survive_a_read_error.py`.
 
 **Cost.** A file that is truly unreadable keeps its room for as long.
 

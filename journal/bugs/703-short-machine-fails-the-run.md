@@ -4,9 +4,9 @@ A node that had run well met `std::bad_alloc` on a smaller machine, or could not
 
 **Cause.** Every exception in a node counted as a crash of its stage.
 
-**Fix.** A lack of memory or descriptors is a shortage of that machine, as in [128](bug-128-one-short-machine-stalls-the-run.md): it is named, waited for, and then left.
+**Fix.** A lack of memory or descriptors is a shortage of that machine, as in [128](128-one-short-machine-stalls-the-run.md): it is named, waited for, and then left.
 
-**Test.** `tests/bugs/703_*.py`.
+**Test.** `tests/system/failover/short_machine_does_not_fail_the_run.py`.
 
 **Cost.** A stage that asks for more memory than any machine has fails its run after about half a minute, and not at once.
 

@@ -2,8 +2,8 @@
 
 **How it showed.** `run` was killed and a machine's folder was lost. `status --dir` gave a peak of 32 where it had shown 64.
 
-**Cause and fix.** As for the restarts in [312](bug-312-lost-folder-lowers-restarts.md).
+**Cause and fix.** As for the restarts in [312](312-lost-folder-lowers-restarts.md).
 
-**Test.** `tests/bugs/705_stopped_folder_less_a_machine_forgets_peaks.py`.
+**Test.** `tests/system/status/stopped_folder_less_a_machine_keeps_peaks.py`.
 
 **Found by** an independent tester, and the promise check.

@@ -6,6 +6,6 @@ After a recovery without one of the output's disks, a run with `--retain` stood 
 
 **Fix.** It is abandoned also if a cut would be usable with what can be read of it.
 
-**Test.** `tests/bugs/707_*.py`.
+**Test.** `tests/system/recovery/checkpoints_go_on_after_a_recovery_less_one.py`.
 
 **Found by** an independent tester of the log.

@@ -6,6 +6,6 @@ It stayed `running`, and `read` hung.
 
 **Fix.** Only those before the last round count. The rest are computed once it is done, as in any run that has ended.
 
-**Test.** `tests/bugs/708_*.py`.
+**Test.** `tests/system/logs/run_ends_at_a_lower_last_round.py`.
 
 **Found by** an independent tester of the log.

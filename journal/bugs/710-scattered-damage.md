@@ -6,6 +6,6 @@ It mended a record a second, was taken for dead again and again, and the coordin
 
 **Fix.** The set's operations are linear, and the repair looks only for the next gap.
 
-**Test.** `tests/bugs/710_*.py`.
+**Test.** `tests/system/disks/scattered_damage_is_mended.py`.
 
 **Found by** an independent tester of the log.

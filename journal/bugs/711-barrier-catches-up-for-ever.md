@@ -6,6 +6,6 @@ All saved rounds were back, but status was not clean, and `read` exited 1.
 
 **Fix.** If the tail was written only under the barrier, the ceiling is one round beyond the slowest feed. After a recovery that is not known, and the wait is as it was.
 
-**Test.** `tests/bugs/711_*.py`.
+**Test.** `tests/system/logs/barrier_output_catches_up.py`.
 
 **Found by** an independent tester of the log.

@@ -6,6 +6,6 @@ Once any other run had been submitted, a correlator's control feed stood still u
 
 **Fix.** It names theirs, and an answer about any other is ignored.
 
-**Test.** `tests/bugs/720_*.py`.
+**Test.** `radio/tests/system/attendant/attendant_keeps_to_its_own_run.py`.
 
 **Found by** an independent tester of the clients and connectors.

@@ -6,6 +6,6 @@
 
 **Fix.** It is that of a built-in stage, or else that of `[defaults.params]`. Otherwise times go by the schedule.
 
-**Test.** `tests/bugs/721_a_stages_own_start_is_taken_for_utc.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/correlator/stages_own_start_is_not_taken_for_utc.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the correlator's tools.

@@ -6,7 +6,7 @@ It exited 0, with the wrong times, frequencies or positions.
 
 **Fix.** Whoever reads a graph file fills in a parameter `graph_checksum`, if a node gives one, from the names, stages, inputs and parameters of all the nodes. The label mixes that in.
 
-**Test.** `tests/bugs/722_*.py`.
+**Test.** `radio/tests/system/correlator/ms_refuses_output_of_an_edited_graph.py`.
 
 **Cost.** Older programs refuse a file that `correlator` writes now. A file that an older one wrote gives the same bytes as before, so its hand-made copies are told apart only once `graph_checksum = 0` is added to their labels.
 

@@ -4,9 +4,9 @@ After `correct all ... rate=X`, any delay for one antenna put its rate back to 0
 
 **Cause.** A rate for all turns no baseline, so it was not checked.
 
-**Fix.** It has the same limit as [one antenna's](bug-362-opposite-rates.md).
+**Fix.** It has the same limit as [one antenna's](362-opposite-rates.md).
 
-**Test.** `tests/bugs/723_*.py`.
+**Test.** `radio/tests/system/attendant/rate_for_all_is_checked.py`.
 
 **Cost.** A high rate for all is refused, even if no antenna would ever have been given another.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A feed that is opened beyond round 0 waits for the head's word, and raises if there would be a gap.
 
-**Test.** `tests/bugs/724_python_feed_claims_rounds_it_never_had.py`. Only its tester saw it fail.
+**Test.** `tests/system/cli/python_feed_counts_only_acknowledged_rounds.py`. Only its tester saw it fail.
 
 **Cost.** One more exchange with the head for each such `feed` or `open_feed`.
 

@@ -4,6 +4,6 @@
 
 **Fix.** Theirs now leads to standard error.
 
-**Test.** `tests/bugs/727_*.py`.
+**Test.** `tests/system/cli/reference_leaves_out_what_a_stage_prints.py`.
 
 **Found by** an independent tester of the clients and connectors.

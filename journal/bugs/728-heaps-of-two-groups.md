@@ -6,6 +6,6 @@ One digitiser sent two polarisations to two groups on one port. After a lost pac
 
 **Fix.** It is now, both in a capture and on a socket that hears several groups.
 
-**Test.** `tests/bugs/728_*.py`.
+**Test.** `radio/tests/system/captures/heaps_of_two_groups_are_not_joined.py`.
 
 **Found by** an independent tester of the clients and connectors.

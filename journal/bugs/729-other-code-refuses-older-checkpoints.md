@@ -2,7 +2,7 @@
 
 An audit of a span exited 2: the label "lists another state".
 
-**Cause.** The fix of [259](bug-259-first-integration-of-a-replay.md) added a field to that state.
+**Cause.** The fix of [259](259-first-integration-of-a-replay.md) added a field to that state.
 
 **Fix.** In a graph from before that fix, the label keeps it in a spare field, so its state is laid out as it was.
 

@@ -4,6 +4,6 @@
 
 **Fix.** A frame that has come too soon waits for one beyond it. So the two meet, and are both flagged.
 
-**Test.** `tests/bugs/733_*.py`.
+**Test.** `radio/tests/system/vdif/stray_that_leaves_no_gap_is_left_out.py`.
 
 **Found by** an independent tester of the clients and connectors.

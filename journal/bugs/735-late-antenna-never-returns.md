@@ -6,7 +6,7 @@
 
 **Fix.** A receiver that gets packets while flags are ahead of them adds a round of flags itself, now and then. The attendant takes any other writer for the antenna, and stops.
 
-**Test.** `tests/bugs/735_*.py`.
+**Test.** `radio/tests/system/attendant/antenna_that_lags_returns.py`.
 
 **Cost.** What was flagged before its packets arrived stays flagged, and so do up to four rounds more for each second that it takes to catch up.
 

@@ -4,10 +4,10 @@
 
 **Cause.** Each receiver chose its stream alone.
 
-**Fix.** A feed's receivers [tell each other](bug-369-lone-packet-at-the-head.md) which station has been logged. One that has yet to choose keeps to that, and one that has taken another fails and is started again. A standby is cold until it has been told, or for 1.5 s.
+**Fix.** A feed's receivers [tell each other](369-lone-packet-at-the-head.md) which station has been logged. One that has yet to choose keeps to that, and one that has taken another fails and is started again. A standby is cold until it has been told, or for 1.5 s.
 
-**Test.** `tests/bugs/736_*.py`.
+**Test.** `tests/system/sources/new_standby_brings_in_no_other_station.py`.
 
-**Cost.** To turn to another station, change the command: a receiver that is merely started again keeps to the last. For senders that give one station, see [801](bug-801-new-standby-takes-another-sender.md).
+**Cost.** To turn to another station, change the command: a receiver that is merely started again keeps to the last. For senders that give one station, see [801](801-new-standby-takes-another-sender.md).
 
 **Found by** an independent tester of the clients and connectors.

@@ -6,7 +6,7 @@
 
 **Fix.** The plan notes the last submission that left the first one's schedule alone.
 
-**Test.** `tests/bugs/743_resubmission_ends_times_in_utc.py`, which was seen to fail without the fix.
+**Test.** `tests/system/archives/times_in_utc_outlast_a_resubmission.py`, which was seen to fail without the fix.
 
 **Cost.** A plan has a field more, at its end.
 

@@ -6,6 +6,6 @@
 
 **Fix.** It counts those that have cores.
 
-**Test.** `tests/bugs/745_drain_counts_an_agent_that_only_coordinates.py`, which was seen to fail without the fix.
+**Test.** `tests/system/failover/drain_does_not_count_an_agent_that_only_coordinates.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the operator's tools.

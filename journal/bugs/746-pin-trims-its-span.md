@@ -6,7 +6,7 @@
 
 **Fix.** Its agents trim nothing while a mark lies in the folder (`--hold-trims-while`). An audit, a replay or an import may take long, so those remove it once they hold their rounds.
 
-**Test.** `tests/bugs/746_pin_on_a_folder_trims_what_it_was_to_keep.py`, which was seen to fail without the fix.
+**Test.** `tests/system/archives/pin_on_a_folder_keeps_its_span.py`, which was seen to fail without the fix.
 
 **Cost.** Meanwhile such a run takes more room than `--retain` says.
 

@@ -6,8 +6,8 @@ One trim freed a little, the output filled it, and the run stood for good.
 
 **Fix.** While an output's disks are full, and for 3 s after, it goes on only slowly, and is trimmed without waiting for a checkpoint.
 
-**Cost.** A run that is stopped just then may have no checkpoint from which its retained output can be audited. It is [exported](bug-940-large-output-past-its-checkpoint-is-not-exported.md) from an earlier one.
+**Cost.** A run that is stopped just then may have no checkpoint from which its retained output can be audited. It is [exported](940-large-output-past-its-checkpoint-is-not-exported.md) from an earlier one.
 
-**Test.** `tests/bugs/747_*.py`.
+**Test.** `tests/system/disks/late_retain_frees_room_from_a_large_output.py`.
 
 **Found by** an independent tester, who attacked the fix of 585.

@@ -2,11 +2,11 @@
 
 Its machine had started with an empty disk meanwhile. `read` exited 0 with half, and other bytes were acknowledged.
 
-**Cause.** [121](bug-121-original-disks-after-a-backup.md) listened only to disks that had themselves been heard at the seal.
+**Cause.** [121](121-original-disks-after-a-backup.md) listened only to disks that had themselves been heard at the seal.
 
 **Fix.** It listens as well to one whose machine answered with another disk.
 
-**Test.** `tests/bugs/748_*.py`.
+**Test.** `tests/system/recovery/surviving_disk_counts_after_a_partial_backup.py`.
 
 **Cost.** Such a disk may bring back rounds that were never acknowledged, at worst as a fork.
 

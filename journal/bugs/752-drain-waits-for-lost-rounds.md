@@ -6,7 +6,7 @@
 
 **Fix.** That is kept, since a damaged record, or a shard, may be all that is left of those rounds. But `drain` now exits with 1, names them, and says what can be done.
 
-**Test.** `tests/bugs/752_one_lost_round_holds_every_drain.py`, which was seen to fail without the fix.
+**Test.** `tests/system/logs/drain_ends_despite_one_lost_round.py`, which was seen to fail without the fix.
 
 **Cost.** Such a machine is still not released until the run is deleted. It can be stopped and forgotten.
 

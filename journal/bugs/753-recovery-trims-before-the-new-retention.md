@@ -4,8 +4,8 @@
 
 **Cause.** The recovery let the run go on under its old retention before the new order had arrived.
 
-**Fix.** As in [746](bug-746-pin-trims-its-span.md), nothing is trimmed until the order has been taken.
+**Fix.** As in [746](746-pin-trims-its-span.md), nothing is trimmed until the order has been taken.
 
-**Test.** `tests/bugs/753_resumption_without_retain_trims_once_more.py`, which was seen to fail without the fix.
+**Test.** `tests/system/cli/resumption_without_retain_trims_no_more.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the operator's tools.

@@ -6,6 +6,6 @@
 
 **Fix.** If etcd says that it has no logins, they warn and go on without, until it asks for one again. It never answers a token that it has yet to reach, so after 3 s of silence they log in anew.
 
-**Test.** `tests/bugs/754_empty_etcd_is_not_noticed_with_logins.py`, which was seen to fail without the fix.
+**Test.** `tests/system/recovery/empty_etcd_is_noticed_with_logins.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the operator's tools.

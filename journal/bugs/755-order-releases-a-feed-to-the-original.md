@@ -4,8 +4,8 @@
 
 **Cause.** A coordinator that is alone marks nobody as down, and gives a pulse for every order.
 
-**Fix.** That of [742](bug-742-reader-of-a-copy.md): a client dials no agent that its coordinator has never heard. The pulse says whether there is any.
+**Fix.** That of [742](742-reader-of-a-copy.md): a client dials no agent that its coordinator has never heard. The pulse says whether there is any.
 
-**Test.** `tests/bugs/755_order_to_a_lone_copy_sends_a_feed_to_the_original.py`, which was seen to fail without the fix.
+**Test.** `tests/system/copies/order_to_a_lone_copy_sends_no_feed_to_the_original.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the operator's tools.

@@ -4,8 +4,8 @@
 
 **Cause.** A coordinator that is alone marks nobody as down.
 
-**Fix.** That of [742](bug-742-reader-of-a-copy.md): a client dials no agent that its coordinator has never heard.
+**Fix.** That of [742](742-reader-of-a-copy.md): a client dials no agent that its coordinator has never heard.
 
-**Test.** `tests/bugs/756_feed_to_a_lone_copy_detours_into_the_original.py`, which was seen to fail without the fix.
+**Test.** `tests/system/copies/feed_to_a_lone_copy_makes_no_detour_to_the_original.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the operator's tools.

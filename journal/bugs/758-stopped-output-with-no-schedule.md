@@ -7,6 +7,6 @@ Its three disks had been replaced. Not even the rounds that were known to have b
 **Fix.** It is also once all of its machines are back, and the saved rounds are computed again. Its end stays in doubt, as docs/promises.md says, until the run is resumed or the output is sealed:
 the only bound is the run's last round, and a run that was stopped should not go that far unasked.
 
-**Test.** `tests/bugs/758_*.py`.
+**Test.** `tests/system/logs/stopped_run_with_a_last_round_recomputes.py`.
 
 **Found by** an independent tester, who attacked the fix of 587.

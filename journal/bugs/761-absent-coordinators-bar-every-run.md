@@ -4,9 +4,9 @@
 
 **Cause.** Two disks that are given up may hide acknowledged rounds, and theirs count like any.
 
-**What was tried.** A recovery noted which disks had no work in any record that it had seen, and to give one of those up hid nothing. That was undone, since it led to a wrong answer ([802](bug-802-former-coordinator-is-given-up.md)).
+**What was tried.** A recovery noted which disks had no work in any record that it had seen, and to give one of those up hid nothing. That was undone, since it led to a wrong answer ([802](802-former-coordinator-is-given-up.md)).
 A sound fix would give such an agent no work until the other disks know that it may have some. That has not been built.
 
-**Test.** `tests/bugs/761_*.py`, which is expected to fail.
+**Test.** `tests/system/recovery/absent_coordinators_bar_no_run.py`, which is expected to fail.
 
 **Found by** an independent tester of recoveries.

@@ -8,6 +8,6 @@ An operator who then replaced the other two disks lost those rounds.
 
 **Cost.** Status turns clean some three seconds later after such a return.
 
-**Test.** `tests/bugs/762_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/status/two_copies_of_three_are_a_problem.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the log.

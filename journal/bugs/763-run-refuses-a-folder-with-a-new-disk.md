@@ -6,6 +6,6 @@ It said that the run takes no more input until m2 is started, though m2 was up. 
 
 **Fix.** `recover`, `submit` and `pin` wait for that.
 
-**Test.** `tests/bugs/763_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/recovery/run_resumes_a_folder_with_a_new_disk.py`, which was seen to fail without the fix.
 
 **Found by** the promise check, in the night `folder` 103085.

@@ -8,6 +8,6 @@
 
 **Cost.** Two more fields in a request, and a few bytes at the coordinator for each order that had to be sent again. The order of a command that was killed, or gave up, may still be carried out late.
 
-**Test.** `tests/bugs/764_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/failover/late_copy_of_an_order_spares_the_next.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the core.

@@ -8,6 +8,6 @@ On three machines, one more failure then stops the graph, which falls short of P
 
 **Why it is open.** The coordinator would have to call on machines that are down, and they would have to believe a map that they cannot check against etcd. That check is what keeps a copy of a cluster away from the original. It has not been built.
 
-**Test.** `tests/bugs/766_*.py`, which is expected to fail.
+**Test.** `tests/system/failover/machine_cut_off_from_etcd_rejoins.py`, which is expected to fail.
 
 **Found by** an independent tester of the log.

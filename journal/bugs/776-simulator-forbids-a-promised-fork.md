@@ -2,7 +2,7 @@
 
 **How it showed.** `--operators --shifts`, one seed in about a thousand: `noon-fork-eeef is a fork of no run that takes input`.
 
-**Cause.** One history had trimmed an output that the other kept for a longer `--retain`. [runs.md](../docs/runs.md#two-versions-of-a-run) says that both are then kept, as they were. The referee's rule is older than that.
+**Cause.** One history had trimmed an output that the other kept for a longer `--retain`. [runs.md](../../docs/runs.md#two-versions-of-a-run) says that both are then kept, as they were. The referee's rule is older than that.
 
 **Fix.** It allows a run without feeds a fork only if one of the two keeps rounds that the other has trimmed, for a pin or a longer retention that the other never heard of (`sim/operators/ledger`).
 Such a fork may stay while it has output from before the run's first round. The system is unchanged.

@@ -4,7 +4,7 @@
 
 **Fix.** The first packet now waits there too, for `--patience` and eight packets, or at most a second. It does not if its stream has been heard alone, or begins with round 0. With several streams a capture is exit 2, and says what to give.
 
-**Test.** `tests/bugs/778_*.py`, which was seen to fail without the fix, and `Packets.OfTwoStationsNeitherIsChosenByBeingFirstInTheNextRound`.
+**Test.** `radio/tests/system/captures/resumed_capture_takes_no_other_station.py`, which was seen to fail without the fix, and `Packets.OfTwoStationsNeitherIsChosenByBeingFirstInTheNextRound`.
 
 **Cost.** That wait, once. To resume such a capture needs `--station`, `--sender` or `--port`.
 

@@ -4,6 +4,6 @@
 
 **Fix.** They are also if the capture has rounds of the feed, and none of its later packets was left out. A capture that lies wholly before round 0 still flags nothing.
 
-**Test.** `tests/bugs/779_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/captures/resumed_capture_obeys_until.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the clients and connectors.

@@ -6,6 +6,6 @@ For frames of 8,032 bytes it was 00:16:45 on each 1 January and 1 July, at head 
 
 **Fix.** If both places give the right length, the one with a sound header is taken; and if both are sound, the one that the packets before had.
 
-**Test.** `tests/bugs/780_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/packets/vtp_loses_no_second.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the clients.

@@ -4,7 +4,7 @@
 
 **Fix.** They are, and one that differs is left out. Unlike VDIF, another address is taken until then, since one digitiser's heaps may be dealt out to several.
 
-**Test.** `tests/bugs/782_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/packets/spead_of_two_ports_is_not_mixed.py`, which was seen to fail without the fix.
 
 **Cost.** Heaps to another address than the first wait for `--patience`. Two such streams that are never heard together still need `--port`, or a group of their own.
 

@@ -6,6 +6,6 @@ It then read the frames of the folder of that name in the new place, and `delete
 
 **Fix.** It makes them absolute.
 
-**Test.** `tests/bugs/783_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/cli/python_cluster_ignores_chdir.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the clients.

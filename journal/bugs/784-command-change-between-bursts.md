@@ -4,8 +4,8 @@
 
 **Fix.** The head's keeps its turn until it has had none for 10 s.
 
-**Test.** `tests/bugs/784_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/sources/command_change_between_bursts_loses_no_sample.py`, which was seen to fail without the fix.
 
-**Cost.** A change that is made just after an antenna has fallen silent takes up to 10 s at the head. For the standby, see [950](bug-950-change-to-a-new-address-waits.md).
+**Cost.** A change that is made just after an antenna has fallen silent takes up to 10 s at the head. For the standby, see [950](950-change-to-a-new-address-waits.md).
 
 **Found by** an independent tester of the clients and connectors.

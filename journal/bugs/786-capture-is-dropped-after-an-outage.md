@@ -4,9 +4,9 @@
 
 **Cause.** The stream seems to have jumped ahead. A live receiver knows better by UTC.
 
-**What was tried.** To compare the capture's times with UTC too. That logged samples in the wrong rounds if its clock was ahead ([952](bug-952-capture-believes-stamps-that-jump.md)), which is worse, and was undone.
+**What was tried.** To compare the capture's times with UTC too. That logged samples in the wrong rounds if its clock was ahead ([952](952-capture-believes-stamps-that-jump.md)), which is worse, and was undone.
 To believe UTC only just after a silence has not been tried.
 
-**Test.** `tests/bugs/786_*.py`, which is expected to fail.
+**Test.** `radio/tests/system/captures/capture_is_logged_after_an_outage.py`, which is expected to fail.
 
 **Found by** an independent tester of the clients and connectors.

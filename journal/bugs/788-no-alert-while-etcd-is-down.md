@@ -6,6 +6,6 @@ No failure could be mended, and the first sign of that was that the next one sta
 
 **Fix.** `tidelock_coordinator_lacks_etcd` does, and the rule `TidelockNoEtcd` fires on it.
 
-**Test.** `tests/bugs/788_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/status/alert_fires_while_etcd_is_down.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the clients.

@@ -6,6 +6,6 @@
 
 **Fix.** A submission that is refused is compared with the run's own graph. If it differs only in fallbacks that the run never had, or has the same text, it takes the run's meaning (`ClientSession::resumes_across_releases`).
 
-**Test.** The case `correlator` of `tests/bugs/525_runs_resume_after_an_upgrade.py`, which was seen to fail with only 525's fix.
+**Test.** The case `correlator` of `tests/system/cli/runs_resume_after_an_upgrade.py`, which was seen to fail with only 525's fix.
 
-**Found by** its author, while fixing [525](bug-525-upgrade-leaves-data-behind.md).
+**Found by** its author, while fixing [525](525-upgrade-leaves-data-behind.md).

@@ -6,6 +6,6 @@
 
 **Fix.** Both are recognised, and the command exits with 1 and names the version.
 
-**Test.** The case `running` of `tests/bugs/525_runs_resume_after_an_upgrade.py`, which was seen to fail without the fix. The orders were tried by hand, against c29404f.
+**Test.** The case `running` of `tests/system/cli/runs_resume_after_an_upgrade.py`, which was seen to fail without the fix. The orders were tried by hand, against c29404f.
 
-**Found by** its author, while fixing [525](bug-525-upgrade-leaves-data-behind.md).
+**Found by** its author, while fixing [525](525-upgrade-leaves-data-behind.md).

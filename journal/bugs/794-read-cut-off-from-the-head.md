@@ -8,6 +8,6 @@ That falls short of P1 and B15, and is what is left of W13 for clients. Nothing 
 
 **What was tried.** Nothing was built: the detour for readers needs a new message. To take the coordinator's count for the end would be a wrong answer, since that is a report old.
 
-**Test.** `tests/bugs/794_*.py`, which is expected to fail.
+**Test.** `tests/system/logs/read_cut_off_from_the_head_ends.py`, which is expected to fail.
 
 **Found by** the list of promises, as the known limit W13.

@@ -8,6 +8,6 @@ That falls short of B15, and is what is left of W12.
 
 **What was tried.** Nothing was built. It would take a second set of nodes that writes into the first one's logs, which a replay cannot do.
 
-**Test.** `tests/bugs/795_*.py`, which is expected to fail.
+**Test.** `tests/system/logs/new_output_goes_on_while_old_is_recomputed.py`, which is expected to fail.
 
 **Found by** the list of promises, as the known limit W12.

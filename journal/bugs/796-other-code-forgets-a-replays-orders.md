@@ -6,6 +6,6 @@ A replay of that replay had other bytes, and its audit said `different`.
 
 **Fix.** A handover names its parameter.
 
-**Test.** `tests/bugs/796_*.py`, which was seen to fail before.
+**Test.** `radio/tests/system/correlator/other_code_keeps_a_replays_orders.py`, which was seen to fail before.
 
-**Found by** its author, while fixing [825](bug-825-like-a-replay-keeps-old-orders.md).
+**Found by** its author, while fixing [825](825-like-a-replay-keeps-old-orders.md).

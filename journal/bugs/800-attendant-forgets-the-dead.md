@@ -6,6 +6,6 @@ The output stood still for good, under a clean status.
 
 **Fix.** If it hears too few, it finds out whose logs end in flags, and leaves those out of the count.
 
-**Test.** `tests/bugs/800_*.py`.
+**Test.** `radio/tests/system/attendant/restarted_attendant_remembers_the_dead.py`.
 
 **Found by** an independent tester of the clients and connectors.

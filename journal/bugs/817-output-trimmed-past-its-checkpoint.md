@@ -2,10 +2,10 @@
 
 Its checkpoints did not fit the disks.
 
-**Cause.** [747](bug-747-output-takes-the-checkpoints-room.md) let any output do that while its disks counted as full.
+**Cause.** [747](747-output-takes-the-checkpoints-room.md) let any output do that while its disks counted as full.
 
 **Fix.** Only one that has a whole file's worth to free does.
 
-**Test.** `tests/bugs/817_*.py`.
+**Test.** `tests/system/archives/output_trimmed_past_its_checkpoint_is_exported.py`.
 
 **Found by** an independent tester, who attacked the fix of 747.

@@ -7,7 +7,7 @@ With `--retain` it exited 0, thousands of rounds short, and named nothing that i
 **Fix.** The first checkpoint that the logs allow is worked out from the plan, and an export asks the machines for it. If it cannot be had while a machine is away, or a folder is missing,
 the command exits with 1 and names a `--from` that works. If no machine is away, it is gone, and the export names those rounds as "not in it".
 
-**Test.** `tests/bugs/818_*.py`, which was seen to fail before.
+**Test.** `tests/system/archives/export_does_not_start_late_while_machines_are_away.py`, which was seen to fail before.
 
 **Cost.** Such a command needs `--from`, or the absent machine forgotten, even if that machine does not have the checkpoint either. An audit or a replay first waits 3 s for reports.
 

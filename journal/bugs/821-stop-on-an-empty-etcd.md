@@ -6,7 +6,7 @@ With `--run`, commands said that there was no such run.
 
 **Fix.** Before a client says that there is no run, it has a coordinator's answer, and reads etcd again (`ClientSession::await_choice`).
 
-**Test.** `tests/bugs/821_*.py`, which was seen to fail before.
+**Test.** `tests/system/recovery/stop_is_not_confirmed_on_an_empty_etcd.py`, which was seen to fail before.
 
 **Cost.** While no agent is up, a mistyped name is exit 1 after a wait, and not exit 2 at once.
 

@@ -6,7 +6,7 @@ The audits' checkpoints were further apart than `--retain` reached. The span cou
 
 **Fix.** A pin that has no record holds the input from the retained checkpoint before its span (`RunSteering::fallback_for`), and that checkpoint stays retained while the pin does.
 
-**Test.** `tests/bugs/822_*.py`, which was seen to fail before.
+**Test.** `tests/system/archives/pin_keeps_a_large_states_checkpoint.py`, which was seen to fail before.
 
 **Cost.** Such a pin keeps one checkpoint, and more input. Its span is audited by way of an export: an audit in place still needs a record, with or without a pin.
 

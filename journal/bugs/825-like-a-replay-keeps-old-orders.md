@@ -6,6 +6,6 @@ Its archive then audited as `different`.
 
 **Fix.** `--like` puts those parameters back as the text has them (`read_list_again`).
 
-**Test.** `tests/bugs/825_*.py`, which was seen to fail before.
+**Test.** `radio/tests/system/correlator/run_like_a_replay_has_no_old_orders.py`, which was seen to fail before.
 
 **Found by** an independent tester of the operator's tools.

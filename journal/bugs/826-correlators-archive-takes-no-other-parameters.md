@@ -2,10 +2,10 @@
 
 `audit --graph --from` was refused, and from round 0 the label differed at once, and hid the node that the change mattered to.
 
-**Cause.** Since [722](bug-722-ms-takes-an-edited-graph.md) the label has a checksum of every node's parameters, in its first state too.
+**Cause.** Since [722](722-ms-takes-an-edited-graph.md) the label has a checksum of every node's parameters, in its first state too.
 
 **Fix.** An audit leaves that checksum as it was observed. The output of `replay` must say which graph made it, so that of a correlator's archive with `--graph` still starts from round 0, or after `import`, and says so.
 
-**Test.** `tests/bugs/826_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/correlator/archive_takes_other_parameters.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the operator's tools.

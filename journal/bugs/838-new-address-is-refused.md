@@ -1,9 +1,9 @@
 # 838: a digitiser that came back under another address was refused for good
 
-**Cause.** The first fix of [736](bug-736-new-standby-takes-another-station.md) had each new receiver keep to the other's sender.
+**Cause.** The first fix of [736](736-new-standby-takes-another-station.md) had each new receiver keep to the other's sender.
 
 **Fix.** Only the station is enforced.
 
-**Test.** `tests/bugs/838_*.py`.
+**Test.** `tests/system/sources/antenna_is_taken_at_a_new_address.py`.
 
 **Found by** an independent tester, who attacked the fix of 736.

@@ -3,8 +3,8 @@
 **Open.** A receiver starts while its antenna is silent, and hears only a sender that gives the same station: that one's samples are logged. Give each digitiser a station of its own, or name it with `--sender`.
 
 **Why no fix is possible.** Its packets are, byte for byte, those that the true digitiser would send if it came back under a new address. So any rule either logs the one or refuses the other.
-To enforce the address was tried, and undone, since it lost whole antennas ([831](bug-831-standby-sees-another-address.md), [838](bug-838-new-address-is-refused.md)). A sender that is heard beside the feed's own is [barred](bug-801-new-standby-takes-another-sender.md).
+To enforce the address was tried, and undone, since it lost whole antennas ([831](831-standby-sees-another-address.md), [838](838-new-address-is-refused.md)). A sender that is heard beside the feed's own is [barred](801-new-standby-takes-another-sender.md).
 
-**Test.** `tests/bugs/839_*.py`, which is expected to fail.
+**Test.** `radio/tests/system/packets/unheard_sender_does_not_pass_for_the_antenna.py`, which is expected to fail.
 
 **Found by** its author, while fixing 801.

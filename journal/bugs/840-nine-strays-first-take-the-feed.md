@@ -3,8 +3,8 @@
 **Open.** A new feed's receiver hears nine or more packets of another station before any of its antenna: those are logged, and the antenna is counted as foreign. Give `--station` or `--sender`.
 
 **Why no fix is possible.** They look exactly like the antenna's own beginning, followed by an outage in which another station is heard, and there the first stream is the right one. Any limit on a stray burst
-has a case on each side of it. Half a second was tried, and logged another station in the place of a true stream ([930](bug-930-early-outage-gives-the-feed-away.md)).
+has a case on each side of it. Half a second was tried, and logged another station in the place of a true stream ([930](930-early-outage-gives-the-feed-away.md)).
 
-**Test.** `tests/bugs/840_*.py`, which is expected to fail.
+**Test.** `radio/tests/system/packets/nine_strays_first_do_not_take_the_feed.py`, which is expected to fail.
 
 **Found by** its author, while fixing 930.

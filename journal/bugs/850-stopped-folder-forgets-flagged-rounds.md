@@ -2,10 +2,10 @@
 
 **How it showed.** `run` was killed within 2 s of a status with 408 flagged rounds. `status --dir` then said 201.
 
-**Cause.** It took the count from the plan, and did not read the files in which the fix of [276](bug-276-counts-go-back-after-a-recovery.md) keeps it.
+**Cause.** It took the count from the plan, and did not read the files in which the fix of [276](276-counts-go-back-after-a-recovery.md) keeps it.
 
 **Fix.** It reads them (`linux/cluster/last_status`).
 
-**Test.** `tests/bugs/850_stopped_folder_forgets_flagged_rounds.py`, which was seen to fail before.
+**Test.** `tests/system/status/stopped_folder_keeps_flagged_count.py`, which was seen to fail before.
 
 **Found by** an independent tester of that fix.

@@ -6,6 +6,6 @@
 
 **Fix.** A pulse says who wrote it, and when by that one's own clock (`cluster/pulse`).
 
-**Test.** `tests/bugs/851_copy_is_believed_after_the_originals_recovery.py`, which was seen to fail without the fix.
+**Test.** `tests/system/copies/copy_stays_apart_after_the_originals_recovery.py`, which was seen to fail without the fix.
 
-**Found by** an independent tester, attacking the fix of [742](bug-742-reader-of-a-copy.md).
+**Found by** an independent tester, attacking the fix of [742](742-reader-of-a-copy.md).

@@ -6,6 +6,6 @@
 
 **Fix.** It also believes an agent that follows the record's term, and has had no coordinator for 2 s. After 10 s with neither, it says what it waits for.
 
-**Test.** `tests/bugs/852_no_read_while_etcd_is_full_and_the_coordinator_dead.py`, which was seen to fail without the fix.
+**Test.** `tests/system/logs/read_works_with_etcd_full_and_the_coordinator_dead.py`, which was seen to fail without the fix.
 
-**Found by** an independent tester, attacking the fix of [742](bug-742-reader-of-a-copy.md).
+**Found by** an independent tester, attacking the fix of [742](742-reader-of-a-copy.md).

@@ -1,6 +1,6 @@
 # 853: `audit --other-code` called an upgraded correlator different
 
-**Cause.** The fix of [729](bug-729-other-code-refuses-older-checkpoints.md) kept the layout of the label's state, but not its bytes.
+**Cause.** The fix of [729](729-other-code-refuses-older-checkpoints.md) kept the layout of the label's state, but not its bytes.
 
 **Fix.** The spare field is used only in a replay that starts late.
 

@@ -6,6 +6,6 @@
 
 **Fix.** If the folder has such a run, nothing is trimmed for the first minute.
 
-**Test.** `tests/bugs/854_python_cluster_trims_before_the_pin.py`. Only its tester saw it fail.
+**Test.** `tests/system/cli/python_cluster_trims_nothing_before_the_pin.py`. Only its tester saw it fail.
 
-**Found by** an independent tester, attacking the fix of [746](bug-746-pin-trims-its-span.md).
+**Found by** an independent tester, attacking the fix of [746](746-pin-trims-its-span.md).

@@ -4,6 +4,6 @@
 
 **Fix.** It does.
 
-**Test.** `tests/bugs/885_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/archives/pinned_output_is_computed_from_a_retained_checkpoint.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 822.

@@ -4,6 +4,6 @@
 
 **Fix.** If it starts before any record, it names the retained rounds before its start.
 
-**Test.** `tests/bugs/886_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/archives/export_names_rounds_lost_with_a_retained_checkpoint.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 818.

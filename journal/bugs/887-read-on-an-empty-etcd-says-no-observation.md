@@ -6,6 +6,6 @@
 
 **What was tried.** Nothing. 821 has orders, and commands with `--run`, wait for an agent. To have these wait too would hold them up on every cluster that is still being set up.
 
-**Test.** `tests/bugs/887_*.py`, which is expected to fail.
+**Test.** `tests/system/recovery/read_says_that_etcd_is_empty.py`, which is expected to fail.
 
 **Found by** an independent tester, who attacked the fix of 821.

@@ -6,7 +6,7 @@ With three machines off, or their disks full, the graph went on and its input wa
 
 **Fix.** While five or more are in service, a run that trims needs three, for each part of its graph that has a feed. Until then the older checkpoints and the input stay.
 
-**Tests.** `tests/bugs/900_*.py`, and `TwoWithRoom` in tests/sim/two_of_five_test.cpp.
+**Tests.** `tests/system/failover/checkpoint_survives_two_losses_of_five.py`, and `TwoWithRoom` in tests/sim/logs/two_of_five_test.cpp.
 
 **Cost.** Such a part trims nothing while fewer than three machines are up and have room.
 

@@ -6,6 +6,6 @@ Status said that its disks were old, `read` of the fork did not end, and the for
 
 **Fix.** In a fork, or a run that has overruled one, an epoch that has been left counts only up to its end (`own_end` in `coordinator/logs/catch_up`).
 
-**Test.** `tests/bugs/901_*.py`.
+**Test.** `tests/system/recovery/fork_is_read_to_its_own_end.py`.
 
 **Found by** the promise check (`etcd-loss`, seed 922941).

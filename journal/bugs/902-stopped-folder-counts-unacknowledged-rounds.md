@@ -7,6 +7,6 @@ Five machines were killed while one lagged and the last batch was on the head al
 **Fix.** The slowest member's denial counts like any other. And where folders are gone, a round that cannot be decoded, and that enough of the rest lack, is not counted:
 status and `read` say that the feed may have had more.
 
-**Test.** `tests/bugs/902_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/status/stopped_folder_counts_only_acknowledged_rounds.py`, which was seen to fail without the fix.
 
 **Found by** the promise check.

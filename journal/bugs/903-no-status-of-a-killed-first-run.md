@@ -6,6 +6,6 @@
 
 **Fix.** It does without, and goes by the machines' folders alone.
 
-**Test.** `tests/bugs/903_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/status/killed_folder_has_a_status.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester.

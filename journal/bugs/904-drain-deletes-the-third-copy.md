@@ -6,7 +6,7 @@ Three of six machines were off, and one of the rest was drained. It deleted its 
 
 **Fix.** Among five or more in service, a feed's segment needs three (`Survey::wanted`).
 
-**Tests.** `tests/bugs/904_*.py`, and `TwoOfFive.AreNotAllThatADrainLeavesOfAcknowledgedInput`.
+**Tests.** `tests/system/logs/drain_keeps_the_third_copy.py`, and `TwoOfFive.AreNotAllThatADrainLeavesOfAcknowledgedInput`.
 
 **Cost.** Such a drain waits until a third machine is up.
 

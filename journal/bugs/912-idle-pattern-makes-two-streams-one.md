@@ -4,6 +4,6 @@
 
 **Fix.** A packet that repeats a pattern proves no agreement. Two streams that have sent the same longer pattern cannot be told from one stream by two paths, until they are heard to differ.
 
-**Test.** `tests/bugs/912_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/packets/idle_pattern_does_not_join_two_streams.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 994.

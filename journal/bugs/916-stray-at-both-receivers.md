@@ -2,9 +2,9 @@
 
 **Cause.** The first packet that was taken fixed a receiver's stream for good.
 
-**Fix.** One packet that nothing follows for half a second fixes nothing. For more, see [986](bug-986-stray-burst-bars-the-station.md).
+**Fix.** One packet that nothing follows for half a second fixes nothing. For more, see [986](986-stray-burst-bars-the-station.md).
 
-**Test.** `tests/bugs/916_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/sources/stray_at_both_receivers_spares_the_true_station.py`, which was seen to fail without the fix.
 
 **Cost.** Its samples stay in the log, since a receiver without `--station` cannot know better when it comes.
 

@@ -4,6 +4,6 @@
 
 **Fix.** They must also stand in rounds for which this receiver has had samples.
 
-**Test.** `tests/bugs/919_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/packets/slow_receiver_flags_nothing_after_saturation.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 834.

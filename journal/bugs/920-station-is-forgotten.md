@@ -4,7 +4,7 @@
 
 **Fix.** The receiver at the head leaves a note with its agent, which is kept in the run's plan. Its successors read that before they take a packet.
 
-**Test.** `tests/bugs/920_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/sources/station_is_kept_when_all_receivers_restart.py`, which was seen to fail without the fix.
 
 **Cost.** One more field in a plan and in a report. A digitiser with another station number is left out until the source's command is changed, and status says so.
 

@@ -4,6 +4,6 @@
 
 **Fix.** A step back is taken out of a capture's times.
 
-**Test.** `tests/bugs/922_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/captures/capture_is_logged_after_its_clock_steps_back.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the clients and connectors.

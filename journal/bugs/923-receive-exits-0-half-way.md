@@ -4,6 +4,6 @@
 
 **Fix.** With a capture it exits 1, and names the next round, unless all has been logged or the run has all its rounds.
 
-**Test.** `tests/bugs/923_*.py`, which was seen to fail without the fix.
+**Test.** `radio/tests/system/captures/half_logged_capture_fails.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester of the clients and connectors.

@@ -4,6 +4,6 @@
 
 **Fix.** Only time in which the agent's own etcd answers counts.
 
-**Test.** `tests/bugs/925_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/copies/reader_of_a_copy_ignores_the_originals_orphans.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 881.

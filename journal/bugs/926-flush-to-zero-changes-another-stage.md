@@ -4,7 +4,7 @@
 
 **Fix.** Each stage has a mode of its own there, as on a cluster (`graph/shared_thread`).
 
-**Test.** `tests/bugs/926_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/cli/one_stages_flush_to_zero_spares_another.py`, which was seen to fail without the fix.
 
 **Cost.** The mode is switched around each step of an audit; not measured.
 

@@ -4,6 +4,6 @@
 
 **Fix.** It starts from that of the same sender's stream.
 
-**Test.** `tests/bugs/932_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/captures/clock_set_back_holds_at_a_new_address.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 982.

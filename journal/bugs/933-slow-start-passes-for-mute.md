@@ -4,6 +4,6 @@
 
 **Fix.** That part is undone: the old receiver waits for its standby's word, or for 30 s.
 
-**Test.** `tests/bugs/933_*.py`, which its finder saw fail without the fix.
+**Test.** `tests/system/sources/change_to_a_slow_receiver_loses_no_sample.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 985.

@@ -2,10 +2,10 @@
 
 A machine came back from a snapshot, another was slow to boot, and etcd was lost some seconds later. `read` exited 0 with half of each run that had not been opened since.
 
-**Cause.** That of [935](bug-935-served-once-counts-as-never-restarted.md). A disk gets the plan of a closed run only when that is checked.
+**Cause.** That of [935](935-served-once-counts-as-never-restarted.md). A disk gets the plan of a closed run only when that is checked.
 
 **Fix and cost.** As there.
 
-**Test.** `tests/bugs/936_*.py`.
+**Test.** `tests/system/recovery/input_survives_losing_etcd_soon_after_a_boot.py`.
 
 **Found by** an independent tester, who attacked the fix of 581.

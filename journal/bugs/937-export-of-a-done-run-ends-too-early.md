@@ -8,6 +8,6 @@ The run had been done, and was resumed on two machines that were away when etcd 
 
 **Cost.** Until those machines are back, such a run is exported only with `--to`.
 
-**Test.** `tests/bugs/937_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/archives/export_of_a_done_run_never_ends_early.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester.

@@ -8,6 +8,6 @@ The agents' user may write in an unfinished archive. It made `code` a link to a 
 
 **Cost.** A part of an unfinished archive cannot be moved to another place and linked to. The archive's own folder may still be a link.
 
-**Test.** `tests/bugs/941_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/security/export_does_not_write_through_a_link.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 401.

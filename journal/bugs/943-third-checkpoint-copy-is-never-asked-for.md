@@ -4,6 +4,6 @@
 
 **Fix.** When the chain comes round too soon, a full machine is asked, which has room set aside for that.
 
-**Test.** `tests/bugs/943_*.py`, which its finder saw fail without the fix.
+**Test.** `tests/system/disks/third_checkpoint_copy_is_made_on_full_disks.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fixes of 760 and 900.

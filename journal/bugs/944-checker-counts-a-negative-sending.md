@@ -6,6 +6,6 @@ On a starved host `lost_input` broke `output` and `acknowledged`. Its record sai
 
 **Fix.** It asks once. No check has changed, and the system was not at fault.
 
-**Test.** `Antenna` in tests/faults/judge_test.py, which was seen to fail without the fix.
+**Test.** `Antenna` in tests/system/project/judge_test.py, which was seen to fail without the fix.
 
 **Found by** a run of the fault tests.

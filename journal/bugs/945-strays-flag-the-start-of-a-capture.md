@@ -4,7 +4,7 @@
 
 **Fix.** A capture that is to follow on, and begins with several streams, is refused whole: exit 2, and nothing is logged.
 
-**Test.** `tests/bugs/945_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/captures/strays_do_not_flag_the_start.py`, which its finder saw fail without the fix.
 
 **Cost.** It must be given again, with `--station`, `--sender` or `--port`.
 

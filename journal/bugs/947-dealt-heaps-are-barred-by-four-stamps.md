@@ -4,6 +4,6 @@
 
 **Fix.** It is reset when the two have passed each other more than eight times with no overlap.
 
-**Test.** `tests/bugs/947_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/packets/dealt_heaps_are_not_barred_by_four_stamps.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 782.

@@ -4,8 +4,8 @@
 
 **Cause.** Until the feed's own heaps for that time have come, it looks like one stream that is dealt out, or has been turned, to another address.
 
-**What was tried.** [782](bug-782-spead-of-two-ports-is-mixed.md) bars it once it has been seen to differ, where all of it used to be logged. To refuse it before that, as for VDIF, would lose every stream that is dealt out or turned.
+**What was tried.** [782](782-spead-of-two-ports-is-mixed.md) bars it once it has been seen to differ, where all of it used to be logged. To refuse it before that, as for VDIF, would lose every stream that is dealt out or turned.
 
-**Test.** `tests/bugs/948_*.py`, which is expected to fail.
+**Test.** `radio/tests/system/packets/spead_ahead_is_not_mixed_in.py`, which is expected to fail.
 
 **Found by** an independent tester, who attacked the fix of 782.

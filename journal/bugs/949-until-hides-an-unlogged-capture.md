@@ -4,6 +4,6 @@
 
 **Fix.** The capture is read, and looked up in the feed as in 787.
 
-**Test.** `tests/bugs/949_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/captures/unlogged_capture_fails_with_until.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 787.

@@ -4,6 +4,6 @@
 
 **Fix.** Only the head's does. A standby that gets none is replaced at once, and then takes the head.
 
-**Test.** `tests/bugs/950_*.py`, which its finder saw fail without the fix.
+**Test.** `tests/system/sources/change_to_a_new_address_does_not_wait.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 784.

@@ -4,6 +4,6 @@
 
 **Fix.** Up to eight packets that are `early` do not count.
 
-**Test.** `tests/bugs/951_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/captures/logged_capture_succeeds_despite_a_stray.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 787.

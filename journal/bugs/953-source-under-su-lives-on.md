@@ -4,8 +4,8 @@
 
 **Cause.** `su -` makes a session, clears the environment and resets the limits. Those are all three marks that the watcher knows.
 
-**What was tried.** Each of those marks (836, 990, [841](bug-841-source-that-is-a-daemon-lives-on.md)). A cgroup for each source has not been.
+**What was tried.** Each of those marks (836, 990, [841](841-source-that-is-a-daemon-lives-on.md)). A cgroup for each source has not been.
 
-**Test.** `tests/bugs/953_*.py`, which is expected to fail.
+**Test.** `tests/system/sources/source_under_su_ends.py`, which is expected to fail.
 
 **Found by** an independent tester, who attacked the fix of 841.

@@ -6,6 +6,6 @@ A passing read error hid them from audits and pins for as long as the run stayed
 
 **Fix.** Any file that is read and is sound shows that too.
 
-**Test.** tests/checkpoint/stretch_store_test.cpp.
+**Test.** tests/unit/checkpoint/stretch_store_test.cpp.
 
 **Found by** a developer, who read `StretchStore::learn_group`.

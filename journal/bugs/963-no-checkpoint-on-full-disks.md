@@ -1,6 +1,6 @@
 # 963: A run with `--retain` could take no checkpoint on full disks, and stood for good
 
-The test of [747](bug-747-output-takes-the-checkpoints-room.md) failed now and then. The disks were full of input that had been read, and that only a later checkpoint would let go.
+The test of [747](747-output-takes-the-checkpoints-room.md) failed now and then. The disks were full of input that had been read, and that only a later checkpoint would let go.
 
 **Causes.** Three things kept that checkpoint from being made, and the fix of 747 got past them only if the graph crawled for long enough.
 
@@ -17,8 +17,8 @@ The test of [747](bug-747-output-takes-the-checkpoints-room.md) failed now and t
 A disk's free room is now also counted down by what is written between two measurements, so that a fast feed does not overshoot its limit.
 
 **Cost.** A disk is full 2 MiB sooner for each agent on it. Such a stall costs a rewind. Nothing is set aside on a file system without `O_TMPFILE` and `fallocate`.
-There, and for a [larger checkpoint](bug-968-large-checkpoint-has-no-room-on-full-disks.md), only the fix of 747 makes room.
+There, and for a [larger checkpoint](968-large-checkpoint-has-no-room-on-full-disks.md), only the fix of 747 makes room.
 
-**Test.** `tests/bugs/963_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/disks/checkpoint_is_made_on_full_disks.py`, which was seen to fail without the fix.
 
 **Found by** the test of 747, on a loaded host.

@@ -8,6 +8,6 @@ That one had been away just as they filled. What it had missed stayed on two dis
 
 **Cost.** One seal of a log that stands still anyway.
 
-**Test.** `tests/bugs/965_*.py`, which was seen to fail without the fix.
+**Test.** `tests/system/disks/full_pair_takes_the_third_machine_back.py`, which was seen to fail without the fix.
 
 **Found by** its author, while running the test of 747 with pauses of single agents.

@@ -2,11 +2,11 @@
 
 **Open.** The disks fill while a run with `--retain` and over 2 MiB of state on a machine is far beyond its last checkpoint, and no output has a whole file to free: it stands, though it has input that it need not keep. Free room for a checkpoint and some seconds of the logs, and it goes on.
 
-**Cause.** Input is trimmed only up to a checkpoint on disk, and [963](bug-963-no-checkpoint-on-full-disks.md) sets only 2 MiB aside for that.
+**Cause.** Input is trimmed only up to a checkpoint on disk, and [963](963-no-checkpoint-on-full-disks.md) sets only 2 MiB aside for that.
 
-**What was tried.** Room for two checkpoints of each run. That stopped runs that would have fitted ([905](bug-905-reserve-stops-a-run-that-fits.md), [907](bug-907-agents-on-one-disk-starve-each-other.md)), and was undone.
+**What was tried.** Room for two checkpoints of each run. That stopped runs that would have fitted ([905](905-reserve-stops-a-run-that-fits.md), [907](907-agents-on-one-disk-starve-each-other.md)), and was undone.
 It would have to be held only while a trim could free more than that.
 
-**Test.** `tests/bugs/968_*.py`, which is expected to fail.
+**Test.** `tests/system/disks/large_checkpoint_has_room_on_full_disks.py`, which is expected to fail.
 
 **Found by** its author, while fixing 905.

@@ -4,6 +4,6 @@
 
 **Fix.** The agent remembers that until the source has ended.
 
-**Test.** `tests/bugs/981_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/attendant/short_capture_is_flagged_when_it_ends.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 921.

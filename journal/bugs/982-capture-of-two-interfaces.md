@@ -4,6 +4,6 @@
 
 **Fix.** Each stream's times are judged by themselves, and only a step of over 0.2 s counts.
 
-**Test.** `tests/bugs/982_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/captures/capture_of_two_interfaces_is_logged.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 922.

@@ -4,6 +4,6 @@
 
 **Fix.** Packets are compared wherever they overlap, also the same sender's to another address, and up to 32 such streams are kept.
 
-**Test.** `tests/bugs/983_*.py`, which its finder saw fail without the fix.
+**Test.** `tests/system/sources/known_rival_is_left_out.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 801.

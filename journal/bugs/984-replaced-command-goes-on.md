@@ -4,6 +4,6 @@
 
 **Fix.** At the head, only one that has supplied the feed counts as such. Nothing that an outdated command prints is logged.
 
-**Test.** `tests/bugs/984_*.py`, which its finder saw fail without the fix.
+**Test.** `tests/system/sources/replaced_command_prints_nothing_into_the_feed.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 924.

@@ -2,9 +2,9 @@
 
 **Cause.** The first fix of 916 counted packets.
 
-**Fix.** [Up to eight packets](bug-930-early-outage-gives-the-feed-away.md) that came alone give way to a longer stream, once their sender has been silent for half a second.
+**Fix.** [Up to eight packets](930-early-outage-gives-the-feed-away.md) that came alone give way to a longer stream, once their sender has been silent for half a second.
 
-**Test.** `tests/bugs/986_*.py`, which its finder saw fail without the fix.
+**Test.** `tests/system/sources/three_strays_spare_the_true_station.py`, which its finder saw fail without the fix.
 
 **Cost.** As many of the true stream's first packets are left out.
 

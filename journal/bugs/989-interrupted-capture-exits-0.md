@@ -4,6 +4,6 @@
 
 **Fix.** It exits 1, and names the next round.
 
-**Test.** `tests/bugs/989_*.py`, which its finder saw fail without the fix.
+**Test.** `radio/tests/system/captures/interrupted_capture_fails.py`, which its finder saw fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 923.

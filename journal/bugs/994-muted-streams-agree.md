@@ -4,6 +4,6 @@
 
 **Fix.** Packets whose values are all alike prove no agreement.
 
-**Test.** `tests/bugs/994_*.py`, which was seen to fail without the fix. The samples in those of 932, 987 and 991 are no longer all alike.
+**Test.** `radio/tests/system/packets/muted_streams_are_kept_apart.py`, which was seen to fail without the fix. The samples in those of 932, 987 and 991 are no longer all alike.
 
 **Found by** an independent checker, who attacked the fix of 992.

@@ -28,7 +28,7 @@ remedy is etcd's own roles.
 `cancel()` had shut; sessions now end on a thread that blocks signals. And under TLS 1.3 a missing client certificate
 shows only as silence after a good handshake, so that message now names the option.
 
-**Losing etcd under load** (`tests/deploy/follow_guide.py`: three namespaces, TLS, `--encrypt`, four logged feeds at 2,000
+**Losing etcd under load** (`tests/support/follow_guide.py`: three namespaces, TLS, `--encrypt`, four logged feeds at 2,000
 rounds/s, one run on a busy host). The longest gap in the output was 0.02 s with etcd's leader killed, and 0.02 s over 15 s
 with all three members killed. Unplugging a machine that had both an agent and etcd's leader cost 2.6 s, which includes
 etcd's election and our one second of patience with a silent member. All 83,179 rounds were right.

@@ -32,7 +32,7 @@ The trial lasts 3 s, so a figure near that means never.
 
 The proportional law keeps greedy's rate, and greedy's full and empty links too. PI and reframing hold a quiet chain as
 well as the floor does, which we had not expected, but an integrator at every node of a chain makes waves
-([plot](../docs/clocks.md)), and every long stall ratchets their rate down. Only the floor meets all the aims on a quiet
+([plot](../../docs/clocks.md)), and every long stall ratchets their rate down. Only the floor meets all the aims on a quiet
 chain, and it keeps 0.9 of greedy's rate in every row, though not its centring.
 
 ## On real processes (`bench/clocks/real.py`)

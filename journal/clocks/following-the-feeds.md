@@ -23,7 +23,7 @@ not a limit: a node that is ahead of it goes on at a quarter of the rate. A feed
 
 The rings between a node and its log are now as deep as its links, since a node has only the slack of its shortest ring.
 
-[docs/clocks.md](../docs/clocks.md#on-real-machines) has the results. The first run of the correlator stalled on 0.0% of its ticks, and no constant was tuned after it.
+[docs/clocks.md](../../docs/clocks.md#on-real-machines) has the results. The first run of the correlator stalled on 0.0% of its ticks, and no constant was tuned after it.
 
 ## What was in the way
 
@@ -32,7 +32,7 @@ The rings between a node and its log are now as deep as its links, since a node 
   where it had gathered them first. A rewind of such a graph goes back further, by up to 4 s. Flat out, each checkpoint still leaves a gap of about half a second; on a schedule the links hide it.
 - **The reader.** The rate then stuck at 9,000, and status blamed a feed. The campaign's antennas keep near its reader, and the reader, which follows two outputs of 4 KB over one socket each, was
   the limit. With outputs of 256 bytes the same machines gave 15,000. The figures for the observatory and the chain are with those, so that it is the graph that is tested.
-- **Branches.** On 64 machines the 900 nodes still stalled on 64% of their ticks, with 48% centred, since 816 were in [branches](cache-and-cores.md), which keep their links empty so as to
+- **Branches.** On 64 machines the 900 nodes still stalled on 64% of their ticks, with 48% centred, since 816 were in [branches](../frames/cache-and-cores.md), which keep their links empty so as to
   borrow warm memory. Links of over 2 MB never could borrow. On a schedule such a machine now has no branches: 0.0% and 100%, with no more CPU.
 - **Thin links.** `check` first named bound 1,024 for the correlator on 64 machines. That held in one run, and in the next fell behind with 20% stalled. Trunks gather for at most a quarter of a delay, so a short one means more
   packets, and `check` now adds the gathering time. The hosts were getting busier just then, so we did not show that this was the cause.

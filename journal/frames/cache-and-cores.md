@@ -89,7 +89,7 @@ cores, and so ticked every 9 rounds. Agents now know which of them share cores, 
 ## What it costs
 
 - The nodes of a branch have no clock of their own: they keep to the schedule, and otherwise follow the outlet's reader.
-  Their links are empty, not half full, so a stumble inside a branch is absorbed by its outlet alone. Later, [deep links on a schedule](following-the-feeds.md#what-was-in-the-way) were left to the clocks.
+  Their links are empty, not half full, so a stumble inside a branch is absorbed by its outlet alone. Later, [deep links on a schedule](../clocks/following-the-feeds.md#what-was-in-the-way) were left to the clocks.
 - Nodes are pinned. A stage that starts threads late, or that waits for a device, wants `agent --no-rota`, which is also
   the old design for comparison. Agents of *different* clusters on one host do not know of each other.
 - A node frozen during its turn keeps its core from others for up to 40 ms.

@@ -1,6 +1,6 @@
 # Following the bottleneck: logged antennas through the correlator, on real machines
 
-Every figure is from [the campaign](../docs/performance.md#measuring-your-own-cluster), on cloud machines of 4 cores with a round trip of 2 ms. Their traffic goes
+Every figure is from [the campaign](../../docs/performance.md#measuring-your-own-cluster), on cloud machines of 4 cores with a round trip of 2 ms. Their traffic goes
 through tunnels on their own cores, in packets of up to 60 KB. Only figures from one cluster can be compared. Rates are saved rounds per second, flat out,
 with 16 inputs on 16 machines, and every byte was checked.
 

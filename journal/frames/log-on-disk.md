@@ -77,7 +77,7 @@ that, a feed is not trimmed beyond what its writer has said it knows to be ackno
 When the backup dies, the head may have rounds that only it has. Sealing at the head's end at once, and copying those
 rounds afterwards, saves a step. But if the head's disk is lost in between, the plan promises rounds that nobody has and
 that were never acknowledged, and the log is stuck. So the next pair fetches them first. It costs one more write to etcd
-in each failover. [log-seal-model.md](log-seal-model.md) has the model check.
+in each failover. [log-seal-model.md](../recovery/log-seal-model.md) has the model check.
 
 ## Where a reader stops
 

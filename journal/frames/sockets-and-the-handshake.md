@@ -37,5 +37,5 @@ that, but then 600 agents that dial at once evict each other. So the oldest is e
 newcomers wait in the kernel's queue. With 1,024 places, it takes over 4,000 new connections a second to make that queue grow.
 
 **Not defended at first.** After the handshake, messages were checksummed but neither signed nor encrypted, and one holder of
-the read-only key could pose as an agent to another. [`--encrypt`](encrypting-between-machines.md) now answers the first, and
+the read-only key could pose as an agent to another. [`--encrypt`](../clients/encrypting-between-machines.md) now answers the first, and
 a verdict that only the full key can certify the second.

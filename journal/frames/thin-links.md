@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The corner turn](the-corner-turn.md) has a link from every filter bank to every engine: 4,096 links of 64 bytes on 64
+[The corner turn](../observatory/the-corner-turn.md) has a link from every filter bank to every engine: 4,096 links of 64 bytes on 64
 machines, and more later. We expected the cost to be in the nodes, for each link in each round. It was not. A node
 already looked at its rings once a turn, and the relay already put a pair of machines' links in one message. But it sent
 one whenever a node had finished a turn, and another for the credits. In `bench/links.py` on 64 machines the relay took

@@ -3,7 +3,7 @@
 Spectra are 8 bits, and were clipped in silence. A tone 19 dB above a channel's noise came out at 0.59 of its amplitude, 17 degrees off, at full weight.
 
 Flagging the values that do not fit is not enough: those that remain are the small ones, so the mean is still wrong, only with less weight.
-Tones of growing strength in noise, through two inputs (`radio/tests/sky_test.py`):
+Tones of growing strength in noise, through two inputs (`radio/tests/system/correlator/sky_test.py`):
 
 | amplitude at the digitiser | 3 | 5 | 6.5 | 7.5 | 9 | 11 | 20 | 20, with a gain of 0.25 |
 |---|---|---|---|---|---|---|---|---|

@@ -50,7 +50,7 @@ A standby writes nothing. It asks for the log's end ten times a second, and drop
 In all twelve runs `status` counted exactly the flagged rounds that were in the log.
 
 The standby does not decide where the node goes. After a failure the head goes to the standby, and the node wherever there is room. Then a standby is started
-beside the node, and the head follows by a second seal, with no second rewind. A drain needed [more](bug-153-draining-a-head-and-its-standby.md).
+beside the node, and the head follows by a second seal, with no second rewind. A drain needed [more](../bugs/153-draining-a-head-and-its-standby.md).
 
 At first a standby counted as warm after two seconds. That is wrong for one that the packets do not reach, or while the log is more than two seconds behind:
 a planned move would then have thrown away the only samples. So `receive` now says when it is warm.
@@ -59,4 +59,4 @@ a planned move would then have thrown away the only samples. So `receive` now sa
 
 A shell's children survive it, and the kernel's signal on a parent's death reaches only the shell. In the agent's process group they could not be killed without the agent.
 So a shell gets a group of its own, and a watcher that kills the group when a pipe from the agent closes. A plain `tidelock …` needs no shell, and stays in the agent's group.
-That missed whatever makes a group of its own, so there is now also [a keeper](bug-157-source-outlives-its-agent.md).
+That missed whatever makes a group of its own, so there is now also [a keeper](../bugs/157-source-outlives-its-agent.md).

@@ -1,6 +1,6 @@
 # The disk stops the agent after a failed sync; its callers do not
 
-**The problem.** `tests/faults/failed_sync_test.py` failed once, at a load of 263 on 32 cores: a minute after it was told to
+**The problem.** `tests/system/disks/failed_sync_test.py` failed once, at a load of 263 on 32 cores: a minute after it was told to
 fail one sync, an agent was still running. We do not have the record of that run.
 
 **The first guess was wrong.** We suspected the way out: the agent joins its disk, etcd and relay threads and reaps its

@@ -16,9 +16,9 @@ One that has restarted may have an old disk.
 | are both still running | no | reopens; after `recover`, this is new |
 | otherwise | **yes**: one's disk is old, and the other lagged or is not heard | waits, and is named |
 
-The last row cannot be bettered. `tests/sim/recovery_test.cpp` builds that history: two disks that end at round 1,000, just as a power cut there would have left them,
+The last row cannot be bettered. `tests/sim/recovery/recovery_test.cpp` builds that history: two disks that end at round 1,000, just as a power cut there would have left them,
 and 2,000 rounds acknowledged. The model's `BUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE` is the same. Counts in etcd and the graph's progress are lower bounds, and
-cannot show that there was no more. So a power cut from which one of three does not return needs that machine, or `seal --accept-loss`. With five machines it needs neither, [unless etcd is lost too](bug-581-old-disks-hide-an-epoch-among-five.md).
+cannot show that there was no more. So a power cut from which one of three does not return needs that machine, or `seal --accept-loss`. With five machines it needs neither, [unless etcd is lost too](../bugs/581-old-disks-hide-an-epoch-among-five.md).
 
 ## Why a recovery had counted everybody as restarted
 
@@ -31,7 +31,7 @@ A running head that then ended the segment at its commit mark would take those b
 - the head has one vote, and nothing that can be read is cut off;
 - a helper's copy counts towards a seal only once its own disk has the plan that names it, so that a recovery finds it.
 
-`tests/coordinator/seal_histories_test.cpp` puts every history of three rounds before this rule. It is not in the Promela model, which has no recovery.
+`tests/unit/coordinator/logs/seal_histories_test.cpp` puts every history of three rounds before this rule. It is not in the Promela model, which has no recovery.
 
 ## Left as it was
 

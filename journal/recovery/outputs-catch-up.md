@@ -19,7 +19,7 @@ Only the last three were built. The others were turned down on paper.
 | source | verdict |
 |---|---|
 | A limit in etcd that heads may not pass | No: a healthy graph must run on without etcd. |
-| The schedule | Not at first: it rests on wall clocks, starts afresh on a resumption, and `--rate max` has none. [Now where none of that applies](bug-103-output-catches-up-for-ever.md). |
+| The schedule | Not at first: it rests on wall clocks, starts afresh on a resumption, and `--rate max` has none. [Now where none of that applies](../bugs/103-output-catches-up-for-ever.md). |
 | The furthest round that a neighbour reported | No: that is a lower bound, unless one process saw every generation of the tail. |
 | The run's last round | Yes, if it has one. |
 | What the feeds have acknowledged, plus the shortest chain of links to the output's node | Yes. It is also just where the graph rests when input stops, so an idle graph needs no special case. |
@@ -42,7 +42,7 @@ last. Rounds that were never written were then declared lost. Of two planted bug
 ## What it does not cover
 
 - The ceiling covers what was saved before the tail was abandoned. Machines that are cut off from the coordinator and from
-  etcd, hold the old pair and every connected node, and still reach the feeds, can go on past it for their own readers: [792](bug-792-cut-off-machines-save-beyond-the-ceiling.md).
+  etcd, hold the old pair and every connected node, and still reach the feeds, can go on past it for their own readers: [792](../bugs/792-cut-off-machines-save-beyond-the-ceiling.md).
 - If the coordinator dies with the pair, its successor's count may be a second old, and earlier than every checkpoint that
   is kept. The replay then starts from round 0, or with `--retain` the output waits.
-- Under barrier pacing a graph rests short of the ceiling, so after a recovery the doubt lasts until more input comes. Otherwise [the barrier is the ceiling](bug-711-barrier-catches-up-for-ever.md).
+- Under barrier pacing a graph rests short of the ceiling, so after a recovery the doubt lasts until more input comes. Otherwise [the barrier is the ceiling](../bugs/711-barrier-catches-up-for-ever.md).

@@ -13,7 +13,7 @@ but it failed the observatory three ways:
 
 ## What a write costs
 
-[code_or_compress.cpp](../experiments/log/code_or_compress.cpp), on 4 KB frames of 8-bit noise with an rms of 16, in batches of 512 KB.
+[code_or_compress.cpp](../../experiments/log/code_or_compress.cpp), on 4 KB frames of 8-bit noise with an rms of 16, in batches of 512 KB.
 Three runs on a very busy host, in processor time. An antenna is 82 MB/s.
 
 | | size on disk | survives the loss of | waits for the slowest | MB/s a core |
@@ -30,7 +30,7 @@ to write; its shards are 256 KB, and we suspect fresh pages from the allocator.
 
 On real machines, coding did not cost speed, although it sends 1.3 frames where a pair sends one: on one cluster of 16,
 the corner turn with pairs gave 17,698 rounds/s, and with this log and the gathered links 21,286 and 20,090. Those two changes were not timed apart.
-[Following the bottleneck](following-the-bottleneck.md) has the rest.
+[Following the bottleneck](../frames/following-the-bottleneck.md) has the rest.
 
 ## Choices
 
@@ -70,7 +70,7 @@ mostly the reason for the seal. But the head knows what it acknowledged, so its 
 - A head followed its node home at once, three seconds after a machine came back. If etcd failed during that seal, a healthy feed stayed closed until etcd returned.
   The window is still there, as in every seal, but this optional one now waits until the coordinator has had etcd for ten seconds without a break.
 
-The simulator found none of the last five. It skipped any fault that the disks of the moment could not survive, which is circular. The [checker](../checker/PROMISES.md),
+The simulator found none of the last five. It skipped any fault that the disks of the moment could not survive, which is circular. The [checker](../../checker/PROMISES.md),
 which works from the promises, found them all.
 
 ## What is worse than with pairs

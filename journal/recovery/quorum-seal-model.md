@@ -30,7 +30,7 @@ Call a disk that is old or empty, or a record that has decayed, a fault. A machi
 So a coded log goes on after losing any two machines at once, or after a power cut from which one does not return. It
 may wait after a power cut from which two do not. A mirror of three waits after a power cut from which one does not.
 Two old disks and one absent machine would look just like a power cut with one machine gone, but for the
-[witnesses](bug-586-absent-member-uses-up-a-loss.md). The allowance for old disks could be set four ways:
+[witnesses](../bugs/586-absent-member-uses-up-a-loss.md). The allowance for old disks could be set four ways:
 
 | allowance | result |
 |---|---|
@@ -73,7 +73,7 @@ code, then doubled the states for two rounds.
 
 ## The code itself
 
-A model can drift, so `tests/coordinator/seal_histories_test.cpp` puts the same promises to the real `choose_end`, for
+A model can drift, so `tests/unit/coordinator/logs/seal_histories_test.cpp` puts the same promises to the real `choose_end`, for
 every mix of ends, holes, decay, and absent, running, restarted, old and empty members.
 
 | k, w, n | rounds | cases |

@@ -10,7 +10,7 @@ We wanted any number of runs, several at once, with ended ones served and mended
 which is half a million logs, must cost a failover nothing.
 
 The options below were weighed on paper and by etcd's documented limits. Only the chosen ones were built.
-[What the simulator then measured and found](what-the-seeds-found.md) is told separately.
+[What the simulator then measured and found](../testing/what-the-seeds-found.md) is told separately.
 
 ## Which runs the agents know about
 
@@ -21,7 +21,7 @@ The options below were weighed on paper and by etcd's documented limits. Only th
 | **An ended run is closed, and opened when there is work to do on it.** | Chosen. An open run is a live run with no nodes, so there is one path. |
 
 A run is opened by a reader or a question; by one of its machines coming, going or being drained; and for its turn at the scrub.
-[working_set.hpp](../src/coordinator/runs/working_set.hpp) has the rules. The set of open runs is itself in etcd. Keeping it in the coordinator's memory
+[working_set.hpp](../../src/coordinator/runs/working_set.hpp) has the rules. The set of open runs is itself in etcd. Keeping it in the coordinator's memory
 would have saved two writes for each opening, but then "this report is about the present map" would have needed a second counter.
 The price is that the first read of a closed run waits for a write to etcd and for the machines to list their files.
 
@@ -44,7 +44,7 @@ A client asks only for keys written since it last looked.
 
 ## A thousand runs of 512 feeds
 
-`tests/sim/many_runs_test.cpp` observes one run on five simulated machines, and copies its records and files under new ids. Beside those, a live run has
+`tests/sim/runs/many_runs_test.cpp` observes one run on five simulated machines, and copies its records and files under new ids. Beside those, a live run has
 a reader. Then the coordinator's machine is lost for good, with its disk. At 3023a05, one seed, in simulated time:
 
 | ended runs | gap in the output | etcd at rest | in the 2 s of the failover | while mending | until all is mended |

@@ -2,9 +2,9 @@
 
 A log was also sealed when none of its members had failed: to take a machine in, to widen its code, or to follow its node. A seal takes two writes to etcd,
 and the head stops between them. If etcd died just then, a healthy log stayed closed until etcd was back. Nothing was lost.
-`tests/sim/etcd_during_a_seal_test.cpp` showed it.
+`tests/sim/logs/etcd_during_a_seal_test.cpp` showed it.
 
-Taking a machine in, widening a code and [draining a member](bug-130-drain-stalls-a-log-without-etcd.md) no longer stop the head. **Moving the head still does.**
+Taking a machine in, widening a code and [draining a member](../bugs/130-drain-stalls-a-log-without-etcd.md) no longer stop the head. **Moving the head still does.**
 
 ## What was built
 

@@ -1,7 +1,7 @@
 # Checkpoints of a stage that has threads
 
 **The problem.** A state of more than 2 MiB was saved by a forked copy of the node, and a copy has only the thread that
-forked. `tests/cli/threaded_stage.cpp` has a worker that keeps changing 4 MB and changing it back, and guards that in two
+forked. `tests/support/stages/threaded_stage.cpp` has a worker that keeps changing 4 MB and changing it back, and guards that in two
 ordinary ways. Both went wrong at the first try.
 
 | `state()` | in the copy | what was seen |

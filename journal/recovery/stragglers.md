@@ -2,11 +2,11 @@
 
 On 16 real machines at 15,000 rounds/s, one disk capped at 40 MiB/s held the array to 2,500, and one network card at 400 Mbit/s held it to 4,000, for as long as the caps
 lasted. We had a timeout for silence, one for a hung disk, and one for a log's slow member, and each was blind to the rest. The last did harm: it took a machine's
-logs away and left its nodes, which then had to fetch their feed over the network ([19,000 rounds/s became 9,000](following-the-bottleneck.md#6-a-slow-machine-that-keeps-its-nodes)).
+logs away and left its nodes, which then had to fetch their feed over the network ([19,000 rounds/s became 9,000](../frames/following-the-bottleneck.md#6-a-slow-machine-that-keeps-its-nodes)).
 
 ## What to look at
 
-- **Follow who waits for whom.** Not built. [Status tried that](../src/coordinator/status/holdback.hpp): when a graph is held back nearly every node is waiting, and each report is of another moment.
+- **Follow who waits for whom.** Not built. [Status tried that](../../src/coordinator/status/holdback.hpp): when a graph is held back nearly every node is waiting, and each report is of another moment.
 - **A timeout for each resource.** Not built. A disk that takes 50 ms is harmless at 400 rounds/s and ruinous at 20,000, so no figure is right for both.
 - **How much of a buffer each peer has used up.** Chosen. Work queues in front of whatever is slow, and there are only three such places: the wire, a head's backlog for a
   member, and the rings of a node that could run. A quarter of a buffer means the same at any rate.

@@ -34,7 +34,7 @@ nothing else has noticed, the reopened log refuses it for a gap, and it now says
 
 ## Checks
 
-`tests/sim/old_disks_test.cpp` leaves one kind of witness at a time; 6 of its 7 tests failed before, and the other guards the operator's seal. We feared false
+`tests/sim/recovery/old_disks_test.cpp` leaves one kind of witness at a time; 6 of its 7 tests failed before, and the other guards the operator's seal. We feared false
 alarms, since last rounds that were damaged on both disks can look as if they were never written, so rounds that are trimmed,
 decayed or known to be lost count as shown. The hunt found no false alarm, but one true one in 15,000
 seeds: having erased a feed's rounds, it saw nothing left to protect, and gave both machines old disks. Its operator now

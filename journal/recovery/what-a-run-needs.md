@@ -3,7 +3,7 @@
 ## The problem
 
 A clean status and "can be switched off" were each worked out from complaints, by separate code. Where nobody complained, all was taken to be well.
-Three cases were reproduced, with real processes or in `tests/sim/redundancy_test.cpp`:
+Three cases were reproduced, with real processes or in `tests/sim/logs/redundancy_test.cpp`:
 
 - Three of five machines were drained, and then put back. Six closed runs stayed on two disks under a clean status. A closed run was checked again only
   when one of its own holders was disturbed, and those three were no longer holders.

@@ -44,7 +44,7 @@ and a killed node cost 1.0 s where we had expected 0.3 s. At that commit, 11d974
 
 Now up to eight are under way, evenly spaced (`coordinator/checkpoints/cut_schedule`). What matters to the reader is how far the
 *last* node goes back, since the sources' longer replay overlaps with it. In the simulator, on 40 hops of delay 128 at
-2,000 rounds/s, with twelve kills (`tests/sim/cuts_test.cpp`):
+2,000 rounds/s, with twelve kills (`tests/sim/failover/cuts_test.cpp`):
 
 | cuts under way | rounds that the last node went back: least, median, most |
 |---|---|

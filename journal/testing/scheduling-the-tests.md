@@ -8,7 +8,7 @@ machines for dead and computes its rounds again, which starves it further.
 fault tests that play a scenario keep 1.0 to 1.9 cores busy on average. In their busiest 3 s, 18 scripts use about one core (under
 1.5, or they are over within a second), two use 3.3 and 3.4, and the rest 1.7 to 3.0.
 
-**The options.** The 23 scripts in `tests/faults`, confined to 12 cores, with `-j12`. One run each, on a host that was busy with other work.
+**The options.** The 23 scripts that play the checker's scenarios, confined to 12 cores, with `-j12`. One run each, on a host that was busy with other work.
 All passed.
 
 | jobs set aside for each | all of them, s | median test, s | longest, s | runnable threads, mean | most |
@@ -28,5 +28,5 @@ We did not try resource groups, which need a file that describes the machine, or
 keep it from using idle ones at its peaks.
 
 **What is given up.** The starvation was an accidental fault test, and both failures that it caused were the system's:
-[a failed sync went unheeded](failed-syncs.md), and `run` unlocked its folder before it saved its last status, so that
+[a failed sync went unheeded](../recovery/failed-syncs.md), and `run` unlocked its folder before it saved its last status, so that
 `status` straight after `stop` could find neither. Each now has a test that fails without any load.

@@ -1,6 +1,6 @@
 # Simulating a crowded machine
 
-**The problem.** The rota and the loans ([cache-and-cores.md](cache-and-cores.md)) carry every byte of the 900-node graph on one host, and no seed
+**The problem.** The rota and the loans ([cache-and-cores.md](../frames/cache-and-cores.md)) carry every byte of the 900-node graph on one host, and no seed
 ever reached them: simulated graphs had 6 nodes, and half of the logic lived in `src/linux`.
 
 **What was done.** That half became `link/region_view`, which leaves only "rouse" and "pin" to the operating system. Making a share of the seeds crowded
@@ -54,6 +54,6 @@ does not wait for. And the run of rewinds, put back at a later commit, did not r
 
 ## Real threads
 
-In `tests/link/real_threads_test.cpp`, ThreadSanitizer caught a buffer given back with relaxed order, and a node that did not look again before it slept stopped
+In `tests/unit/link/real_threads_test.cpp`, ThreadSanitizer caught a buffer given back with relaxed order, and a node that did not look again before it slept stopped
 the graph. Ending a loan with a plain store and not a compare-and-swap went unseen there, so one more test does nothing but extend and end loans. With that bug it
 read 148,365 wrong frames in a second.

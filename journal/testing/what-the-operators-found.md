@@ -2,7 +2,7 @@
 
 The first hunt had one run, and nobody who touched it. Twelve faults got past it, all in what a person does next: submitting again, draining,
 restoring etcd. Named runs and `recover` were written to end those. This is what happened when simulated people were let loose on that new code.
-[docs/simulator.md](../docs/simulator.md#operators) has the checks.
+[docs/simulator.md](../../docs/simulator.md#operators) has the checks.
 
 ## A second kind of trial
 
@@ -46,7 +46,7 @@ each time with a clean status, until none had it, and then an old etcd was resto
 - *Check a deleted run like any other, whenever one of its holders comes or goes.* Every machine holds it, and checks go at four a second. With a thousand
   tombstones, any restart would leave status in doubt for four minutes.
 - *Have agents report a digest of their tombstones, and fetch those that they lack.* That is a second way for a plan to reach a disk, and each file needs a position in etcd's history.
-- **Open the run again when fewer than two of its holders are undisturbed** ([tombstones.hpp](../src/coordinator/runs/tombstones.hpp)). Two is what a recovery needs, since
+- **Open the run again when fewer than two of its holders are undisturbed** ([tombstones.hpp](../../src/coordinator/runs/tombstones.hpp)). Two is what a recovery needs, since
   it may do without one disk. Status and `drain` wait for it. A restart of the whole cluster still checks them all, as it does the other runs.
 
 **A deleted run kept its room.** A machine that has a run's graph and not its plan mentions the folder, but it looked for such folders only when it started.
@@ -99,7 +99,7 @@ More seeds, of this trial and the first, also found faults of the system:
 ## A change of shift
 
 With `--shifts`, two machines are away for some seconds. As they return, all the others leave and etcd is lost, so the recovery hears only disks that
-are behind. Five of the first 1,000 seeds failed, and 3 of 600 at e10b4b7 (7, 141 and 356), and they led to [a new design](histories-are-not-merged.md). What their traces suggested:
+are behind. Five of the first 1,000 seeds failed, and 3 of 600 at e10b4b7 (7, 141 and 356), and they led to [a new design](../recovery/histories-are-not-merged.md). What their traces suggested:
 
 | seed | check | likely cause |
 |---|---|---|
@@ -111,7 +111,7 @@ The numbers hold only for the tree in which they were found, so hunt for new one
 
 ## What is left
 
-An output that is [catching up](../src/coordinator/logs/catch_up.hpp) when its run ends stays short until the run is resumed. Nothing is lost, and status now
+An output that is [catching up](../../src/coordinator/logs/catch_up.hpp) when its run ends stays short until the run is resumed. Nothing is lost, and status now
 says what to do. After a recovery without two disks, its ceiling also stays high when they return, so the resumption has to go that far.
 
 Two machines that have seen nothing since the snapshot will serve it, if they are up before any that knows better. Nothing inside the cluster can tell them.

@@ -1,11 +1,11 @@
 # What the seeds found
 
-The runtime had only run without faults when [the hunt](../docs/simulator.md) was first turned on it: 97 of the first 5,000 seeds failed. No seed has
+The runtime had only run without faults when [the hunt](../../docs/simulator.md) was first turned on it: 97 of the first 5,000 seeds failed. No seed has
 ever shown a wrong byte of output or a link over its bound. Each seed below is of the code just before its fix, and means another run now.
 
 | seed | what happened | the fix |
 |---|---|---|
-| 7, 1590 | An output was sealed below what had been saved, and could not be made again. | [It waits for its witness](saved-output-waits.md), and later [catches up](outputs-catch-up.md). |
+| 7, 1590 | An output was sealed below what had been saved, and could not be made again. | [It waits for its witness](../recovery/saved-output-waits.md), and later [catches up](../recovery/outputs-catch-up.md). |
 | 3997 | A late client had other bytes acknowledged for rounds that had been trimmed. | It is refused, and input is kept until its writer has heard. |
 | 88, and 37 more in 10,000 | With no head for 2 s, a plain read ended early, as if complete. | It gives what it can, waits, and then fails. |
 | 15755 | A deposed coordinator put etcd's marks back, so a forced seal hid a loss. | Compare-and-swap, and never lower. |
@@ -15,7 +15,7 @@ ever shown a wrong byte of output or a link over its bound. Each seed below is o
 | 4010 | A seal waited for rounds that it had not asked anyone to copy. | The copy step widens. |
 | 1115 | A replay waited for ever to compare with a saved copy that nobody could give. | For output, it gives up after a second. |
 | 5383, 64653 | A dead agent's late report was admitted, and its successor exited. The first fix left a window. | A stranger must have seen the present plan. |
-| 14, and 14 more in 5,000; 26391 | Two machines cut off from each other stopped the graph. | [One is set aside.](rifts-and-minorities.md) |
+| 14, and 14 more in 5,000; 26391 | Two machines cut off from each other stopped the graph. | [One is set aside.](../recovery/rifts-and-minorities.md) |
 | 502934 | A machine that could not get the graph from etcd held up the start. | It stops reporting, and counts as down. |
 | 8203 | A disk was reported full for ever, so a segment never got its second copy. | The report lapses. |
 | 48558, 67680 | The scrubber read many short segments again and again, and a long one hardly at all. | All are read once before any is read again. |
@@ -23,7 +23,7 @@ ever shown a wrong byte of output or a link over its bound. Each seed below is o
 Five came from reading the code or from tests of one scenario, since the hunt asks only that a short run finishes:
 
 - A reader with an old plan took a newer epoch's count for the old epoch's, and was given a feed's **unacknowledged bytes**. With the bug put back, 8,000 seeds
-  miss it; `tests/sim/stale_reader_test.cpp` does not. It is the worst of all these, and a warning about what the hunt does not reach.
+  miss it; `tests/sim/logs/stale_reader_test.cpp` does not. It is the worst of all these, and a warning about what the hunt does not reach.
 - A coordinator on the small side of a partition moved everything there.
 - Checkpoints stopped while a node's own disk was full.
 - A cut chosen during a replay lay minutes ahead at the normal rate.
@@ -76,8 +76,8 @@ Seeds 1 to 100,000, on a busy 32-core host. Each sweep took about 57 minutes of 
 ## What it does not reach
 
 Graphs have at most 6 nodes, or about 50 when [crowded](simulating-a-crowd.md), and runs 500 rounds, so the log's 32 MiB window never fills. etcd never loses data. Both copies are erased only below etcd's marks, and two old disks
-at once are injected only after an erasure; [two-old-disks.md](two-old-disks.md) has the tests for the rest. Stages are deterministic and do not crash, and there is one observation a seed. Those have tests with real processes, or are
-[known limits](../docs/promises.md).
+at once are injected only after an erasure; [two-old-disks.md](../recovery/two-old-disks.md) has the tests for the rest. Stages are deterministic and do not crash, and there is one observation a seed. Those have tests with real processes, or are
+[known limits](../../docs/promises.md).
 
 ## After the last speed work
 
@@ -125,7 +125,7 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 
 | seed | what happened | the fix |
 |---|---|---|
-| 903090 | A machine took work again after `drain` had released it, and was wiped. | [It takes none](a-release-is-final.md). |
+| 903090 | A machine took work again after `drain` had released it, and was wiped. | [It takes none](../recovery/a-release-is-final.md). |
 | 900096 | A head that had been deposed while it was paused told a writer that the feed ended earlier than it did. Nothing was lost. | A head refuses a gap only once a quorum of its members has answered it afresh. Reading etcd again would not do, since that had been put back too. |
 | 3001885, shifts | A fork was deleted as its run trimmed away an epoch that both had. That epoch was then taken for the fork's own, and every machine dropped the checkpoints that stood in for the trimmed input. | An epoch is not foreign to a version in which it leads up to one that the run has. |
 | 3032981, shifts | A fast clock opened an epoch that was sealed as empty. One disk had unacknowledged records of it, and at the next recovery those counted as fed last, and took the name. | An epoch's time is later than that of every epoch before it, empty or not. |

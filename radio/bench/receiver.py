@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
-from program import PROGRAM, Run, named  # noqa: E402
+from support.program import PROGRAM, Run, named  # noqa: E402
 
 FRAME = 8192
 GROUP = f"239.77.0.1:{20000 + os.getpid() % 10000}"

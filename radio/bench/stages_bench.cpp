@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "radio/stages/kernels/kernels.hpp"
-#include "radio/tests/rig.hpp"
+#include "radio/tests/unit/rig.hpp"
 
 namespace tidelock::radio {
 namespace {

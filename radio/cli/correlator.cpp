@@ -170,11 +170,12 @@ void define_night(CLI::App& app, Options& options) {
       ->capture_default_str()
       ->check(CLI::Range(1, 400));
   // Lets an operator change scans and gains during a run; there is no speed to measure. Off, since it adds a feed that
-  // every round waits for. Turn it on for a night that will need orders. See journal/operators-orders.md.
+  // every round waits for. Turn it on for a night that will need orders. See journal/observatory/operators-orders.md.
   app.add_flag("--control", design.control, "Add a control feed, so that `operate` can change scans and gains");
   app.add_option("--lead", design.lead_s, "Seconds by which that is ahead of the antennas")->capture_default_str();
   // Keeps a dead antenna from stalling the graph; the time that this saves was not measured. Off, since samples that
-  // come after their flags are lost. Turn it on for a night with nobody awake. See journal/a-silent-antenna.md.
+  // come after their flags are lost. Turn it on for a night with nobody awake. See
+  // journal/observatory/a-silent-antenna.md.
   app.add_option("--flag-silent", design.flag_silent_s, "Flag an antenna that is silent for so long, until it returns")
       ->type_name("SECONDS")
       ->check(CLI::Range(1.0, 1e6));
@@ -187,7 +188,7 @@ void define_night(CLI::App& app, Options& options) {
                      ->type_name("COMMAND")
                      ->excludes(simulate);
   // With it, the loss of a head's machine flagged no samples, against up to 0.55 s of them. Off, since each source runs
-  // twice, and both must get the same stream. Turn it on for multicast packets. See journal/sources.md.
+  // twice, and both must get the same stream. Turn it on for multicast packets. See journal/observatory/sources.md.
   app.add_flag("--standby", design.standby, "Keep a second one running where each feed would go next")->needs(source);
 }
 

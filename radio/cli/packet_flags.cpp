@@ -49,7 +49,7 @@ void PacketFlags::add_to(CLI::App& app) {
   auto* first = app.add_option("--first-sample", meerkat.first_sample, "The time stamp of round 0");
   // Keeps the two bits that are otherwise rounded off; what they add to a result was not measured. Off, since it
   // doubles the frames, and the correlator takes bytes. Turn it on for a graph of your own. See
-  // journal/receiving-packets.md.
+  // journal/observatory/receiving-packets.md.
   auto* wide = app.add_flag("--wide", meerkat.wide, "Keep all 10 bits, in 16; not for the correlator");
   for (CLI::Option* option :
        {first, wide, app.add_option("--sync-time", sync_time, "Or when the stamps were 0, in UTC")->excludes(first),

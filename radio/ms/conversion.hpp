@@ -1,5 +1,5 @@
 // From the correlator's terms to those of a Measurement Set. The signs are those that CASA and MeerKAT use, and not
-// those of the format's definition: journal/the-signs-of-a-measurement-set.md says why.
+// those of the format's definition: journal/observatory/the-signs-of-a-measurement-set.md says why.
 #pragma once
 
 #include "radio/correlator/integrations.hpp"

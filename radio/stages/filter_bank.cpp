@@ -228,7 +228,7 @@ StageType filter_bank_type() {
       time_slices_parameter(),
       {"real", Kind::boolean, false},
       // Gains up to 9% of the flux with 4 channels, and nothing worth its time with many. `correlator` turns it on
-      // where 2% could be lost. See journal/bug-366-few-channels-lose-flux.md.
+      // where 2% could be lost. See journal/bugs/366-few-channels-lose-flux.md.
       {"moving_window", Kind::boolean, false},
       {"max_delay", Kind::integer, 1024, 0, 1 << 26},
       {"gain", Kind::real, 1.0},

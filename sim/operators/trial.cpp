@@ -177,7 +177,7 @@ class Trial {
   }
 
   // Two machines miss some of the night. When they return the others leave, and etcd is lost. If it is put back to when
-  // they left, they go on with it, and take orders. Nobody feeds them: tests/sim/forks_test.cpp does that.
+  // they left, they go on with it, and take orders. Nobody feeds them: tests/sim/recovery/forks_test.cpp does that.
   std::string change_shift() {
     if (!away_.empty() || cluster_.machines().size() < 4) return {};
     const std::size_t first = random_.below(cluster_.machines().size() - 1);

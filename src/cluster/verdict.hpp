@@ -1,5 +1,5 @@
 // The one place that says "identical". To have found no difference is not enough: what was compared must cover what is
-// claimed. See journal/verdicts-from-evidence.md.
+// claimed. See journal/archives/verdicts-from-evidence.md.
 #pragma once
 
 #include "cluster/compared.hpp"

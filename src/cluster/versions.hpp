@@ -3,7 +3,7 @@
 // An etcd that has lost its data can let a run go on from an earlier point, and so fork its history. Every epoch has
 // an id of its own, so two histories share a round only if they name the same epoch for it. They are never merged:
 // either one has all the input of the other, or both are kept, as two runs. Agents and the coordinator judge that by
-// these same functions. journal/histories-are-not-merged.md has the reasons.
+// these same functions. journal/recovery/histories-are-not-merged.md has the reasons.
 #pragma once
 
 #include "cluster/plan.hpp"

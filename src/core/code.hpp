@@ -1,5 +1,5 @@
 // How an epoch spreads its rounds: each frame becomes n shards on n machines, any k of which give it back, and it is
-// acknowledged once w of them are synced. With k = 1 that is mirroring. journal/quorum-log.md has the reasons.
+// acknowledged once w of them are synced. With k = 1 that is mirroring. journal/recovery/quorum-log.md has the reasons.
 #pragma once
 
 #include "core/error.hpp"

@@ -3,7 +3,7 @@
 //
 // It watches two costs, and knows what each is while the background is all but idle. If either grows beyond that, the
 // rate is halved, and otherwise it creeps up. So trouble that the background does not cause soon stops holding it back.
-// See journal/what-is-left-over.md.
+// See journal/recovery/what-is-left-over.md.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,6 @@
 // The one account of what a run asks of each machine: nodes, links, heads, shards and copies together. Nodes are placed
-// against it, ensembles are chosen against it, and `check` prints it. journal/one-account-of-load.md has the reasons.
+// against it, ensembles are chosen against it, and `check` prints it. journal/frames/one-account-of-load.md has the
+// reasons.
 #pragma once
 
 #include <functional>

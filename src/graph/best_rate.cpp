@@ -36,7 +36,7 @@ RateLimit best_rate(const Graph& graph, std::span<const Duration> round_trips, s
   if (graph.links.empty()) return {};
   Arcs arcs = arcs_of(graph, round_trips, least_bound);
   std::vector<Arcs::edge_descriptor> cycle;
-  // Keep Boost's odd, negative tolerance: with a small positive one it misses cycles (journal/best-rate.md).
+  // Keep Boost's odd, negative tolerance: with a small positive one it misses cycles (journal/frames/best-rate.md).
   boost::maximum_cycle_ratio(arcs, get(boost::vertex_index, arcs), get(&Arc::ns, arcs), get(&Arc::rounds, arcs),
                              &cycle);
   RateLimit limit;

@@ -1,4 +1,4 @@
-// A machine, as placement imagines it. journal/placement.md says where the figures come from.
+// A machine, as placement imagines it. journal/frames/placement.md says where the figures come from.
 #pragma once
 
 #include <cmath>

@@ -214,7 +214,8 @@ class GraphReader {
     if (node.is_attended())
       section.fail("source", fmt::format("'{}' is attended, and that is its source", node.name), "remove one of them");
     // With `standby`, the loss of a head's machine flagged no samples, against up to 0.55 s of them. Off, since the
-    // source runs twice, and both must get the same stream. Turn it on for multicast packets. See journal/sources.md.
+    // source runs twice, and both must get the same stream. Turn it on for multicast packets. See
+    // journal/observatory/sources.md.
     const Source source{section.text("source"), std::get<bool>(section.value({"standby", Kind::boolean, false}))};
     if (source.command.find_first_not_of(" \t\n") == std::string::npos)
       section.fail("source", "the source is empty", "give a command, or remove it");

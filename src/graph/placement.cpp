@@ -1,6 +1,6 @@
 // Units are seated in several ways: dealt out by their work, and gathered by their links, a little or a lot. In each,
-// single units then move to lower the strain, with a short annealing, and the best result wins. journal/placement.md
-// has the figures.
+// single units then move to lower the strain, with a short annealing, and the best result wins.
+// journal/frames/placement.md has the figures.
 #include "graph/placement.hpp"
 
 #include <algorithm>

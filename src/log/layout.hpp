@@ -81,7 +81,7 @@ struct EpochStart {
 
 // The epoch that is to follow an open tail without a pause, under the same head. The head writes each round to both,
 // and acknowledges what both have, so whichever is the tail has it all. Until it becomes the tail it has not been
-// opened, and a seal drops it. journal/sealing-without-a-pause.md has the reasons.
+// opened, and a seal drops it. journal/recovery/sealing-without-a-pause.md has the reasons.
 struct Successor {
   Epoch epoch = 0;
   Ensemble ensemble;

@@ -2,11 +2,9 @@
 import functools
 import os
 import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-import program  # noqa: E402
-from program import ROOT, frozen_unnoticed, named, tidelock  # noqa: E402, F401
+from support import program
+from support.program import ROOT, frozen_unnoticed, named, tidelock  # noqa: F401
 
 os.environ["TIDELOCK"] = str(program.PROGRAM)
 sys.path.insert(0, str(ROOT / "bench"))

@@ -1,12 +1,10 @@
 """What the command line's tests share: a small graph, a faulty plugin and a scratch folder."""
 import subprocess
-import sys
 import tempfile
 import unittest
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, eventually, named, tidelock  # noqa: E402, F401
+from support.program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, eventually, named, tidelock  # noqa: F401
 
 CHAIN = """
 name = "chain"
@@ -21,7 +19,7 @@ output = [{ name = "out", from = "sum" }]
 def build_plugin(path, *flags, source="faulty_stages.cpp"):
     path.parent.mkdir(exist_ok=True)
     subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", *flags, "-o", path,
-                    Path(__file__).with_name(source)], check=True)
+                    ROOT / "tests/support/stages" / source], check=True)
     return path
 
 

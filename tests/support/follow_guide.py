@@ -35,7 +35,7 @@ class Machine:
             for top in etc usr var; do
               mkdir $top $top.work; mount -t overlay overlay -o lowerdir=/$top,upperdir=$top,workdir=$top.work /$top
             done
-            cp {ROOT}/tests/deploy/stand-ins/* /usr/local/sbin; mkdir -p /var/lib/tidelock /run/peers
+            cp {ROOT}/tests/support/stand-ins/* /usr/local/sbin; mkdir -p /var/lib/tidelock /run/peers
             mount --bind {home}/data /var/lib/tidelock; mount --bind {scratch} /run/peers; mount --bind {home}/root /root
             echo; sleep infinity & wait"""], stdout=subprocess.PIPE)
         assert self.init.stdout.readline()

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "graph/reference_run.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import unittest
 
-from support import Cluster, attempt, eventually, tidelock
+from support.agents import Cluster, attempt, eventually, tidelock
 
 FRAME = 256
 GRAPH = f"""

@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[1]
+ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 PROGRAM = BUILD / "tidelock"
 PATIENCE_S = int(os.environ.get("TIDELOCK_PATIENCE_S", 90))

@@ -1,12 +1,10 @@
 """Runs the checker's scenarios with fixed seeds, at a rate that two busy cores can carry."""
-import os
 import subprocess
 import sys
 import unittest
-from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
+from support.program import PROGRAM, ROOT  # noqa: F401
+
 sys.path.insert(0, str(ROOT / "checker"))
 
 from nemesis import SKIPPED

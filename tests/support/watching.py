@@ -7,14 +7,12 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import urllib.request
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-import program  # noqa: E402
-from program import PROGRAM, ROOT, frozen_unnoticed, named  # noqa: E402
+from support import program
+from support.program import PROGRAM, ROOT, frozen_unnoticed, named
 
 eventually = functools.partial(program.eventually, patience_s=60, ignoring=(OSError, subprocess.CalledProcessError))
 

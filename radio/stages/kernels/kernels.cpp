@@ -17,7 +17,7 @@ std::vector<const Kernels*> usable_kernels() {
 
 const Kernels& chosen_kernels() {
   // Lets one CPU show that all kernels give the same bits; no gain in speed was measured. Unset, the widest are used.
-  // Set it to test or to compare them. See journal/correlator-same-bits.md.
+  // Set it to test or to compare them. See journal/observatory/correlator-same-bits.md.
   const char* wanted = std::getenv("TIDELOCK_KERNELS");
   if (wanted == nullptr) return *usable_kernels().back();
   std::string names;

@@ -1,8 +1,7 @@
-"""Lets these tests use tests/program.py, and has the steps that many of them take."""
+"""The steps that many tests of the correlator take."""
 import json
 import os
 import subprocess
-import sys
 import tempfile
 import unittest
 import warnings
@@ -12,9 +11,8 @@ import numpy as np
 from astropy.io import fits
 from astropy.wcs import WCS, FITSFixedWarning
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
-from program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, eventually, named, tidelock  # noqa: E402, F401
-from textbook import Array  # noqa: E402
+from support.program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, eventually, named, tidelock  # noqa: F401
+from radio_support.textbook import Array
 
 
 def frames_of(voltages):

@@ -1,5 +1,5 @@
 // How a machine with many more nodes than cores runs them: on which cores, and in which branches.
-// journal/cache-and-cores.md has the reasons and the measurements.
+// journal/frames/cache-and-cores.md has the reasons and the measurements.
 #pragma once
 
 #include <map>

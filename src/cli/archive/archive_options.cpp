@@ -167,7 +167,7 @@ void ArchiveOptions::add_folder_to(CLI::App& app) {
       ->allow_extra_args(false);
   // Lets code run that the signer only had from the cluster; there is no speed to measure. Off, since that code could
   // read this user's keys. Turn it on if you trust all who could submit to that cluster. See
-  // journal/bug-541-audit-runs-code-that-export-signed.md.
+  // journal/bugs/541-audit-runs-code-that-export-signed.md.
   app.add_flag("--trust-code", trust_code,
                "From now on, trust the code that its signer did not vouch for; it can then read your keys")
       ->needs("folder");
@@ -183,7 +183,7 @@ void ArchiveOptions::add_to(CLI::App& app) {
       ->type_name("FILE");
   // Shows whether this release gives the same bytes; there is no speed to measure. Off, since only the code that made a
   // run can vouch for it. Turn it on to try a release, or on another kind of processor. See
-  // journal/a-run-carries-its-code.md.
+  // journal/archives/a-run-carries-its-code.md.
   app.add_flag("--other-code", other_code, "Run this tidelock's built-in stages instead of those that made it");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")

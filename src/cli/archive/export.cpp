@@ -326,11 +326,11 @@ Action define(CLI::App& app) {
       ->type_name("FILE");
   // Took 0.15 s and 180 KB for 6,000 rounds of the 900 nodes, against 1.10 s and 39 MB. Off, since the archive is then
   // not shown to run, and an audit may name only an output. Turn it on when time or room is short. See
-  // journal/what-an-archive-holds.md.
+  // journal/archives/what-an-archive-holds.md.
   auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");
   // Gives a run with plugins, or another release's stages, the check that --quick leaves out; its cost for those was
   // not measured. Off, since that code could read the signing key. Turn it on if you trust all who could submit to the
-  // cluster. See journal/bug-213-export-runs-the-clusters-code.md.
+  // cluster. See journal/bugs/213-export-runs-the-clusters-code.md.
   app.add_flag("--trust-code", options->trust_code,
                "Vouch for the cluster's code, and run a small one again with it; it can then read your signing key");
   app.add_option("--checkpoints", options->checkpoints, "How many places to start at that run adds")
@@ -348,7 +348,7 @@ Action define(CLI::App& app) {
       ->group(large);
   // Lets the machines write in parallel with no shared file system; that gain was not measured. Off, since the pieces
   // must be gathered and the command run again. Turn it on for a large export from such machines. See
-  // journal/exporting-in-pieces.md.
+  // journal/archives/exporting-in-pieces.md.
   app.add_flag("--scatter", options->scatter,
                "They share no file system, so each writes to its own folder of that name")
       ->group(large);

@@ -131,7 +131,7 @@ Action define(CLI::App& app) {
   app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
   // Spares the cipher, which took 2 to 16% more CPU for the 900 nodes, and 14 to 40% for 8 logged feeds. Off, since
   // whoever can reach the port could take the cluster over. Turn it on only where no stranger has a login or a way onto
-  // the network. See journal/encrypting-between-machines.md and journal/bug-214-local-user-takes-over.md.
+  // the network. See journal/clients/encrypting-between-machines.md and journal/bugs/214-local-user-takes-over.md.
   app.add_flag("--no-encrypt", options->no_encrypt,
                "Let all who can reach its port take the cluster over, to save CPU; give this to all agents or none");
   app.add_flag("--encrypt")->description("Encrypt every connection, as it does anyway")->excludes("--no-encrypt");
@@ -142,29 +142,30 @@ Action define(CLI::App& app) {
       ->type_name("N");
   app.add_option("--disk-mb", options->bandwidth.disk_mb_s, "MB/s that its disk syncs, likewise")->type_name("N");
   // With 3, the busiest thread had a third of the work. Off, since it takes 17% more CPU in all, and a wake-up each
-  // way. Turn it on for links of more than about 8 Gbit/s each way. See journal/thin-links.md.
+  // way. Turn it on for links of more than about 8 Gbit/s each way. See journal/frames/thin-links.md.
   app.add_option("--socket-threads", options->socket_threads,
                  "Share the links' sockets among this many threads; for links of more than about 8 Gbit/s each way")
       ->check(CLI::Range(0, 64))
       ->type_name("N");
   // Leaves room for an etcd on the same disk; there is no speed to measure. Off, since it is room that logs cannot use.
-  // `run` turns it on for its agents. See journal/bug-533-full-disk-kills-the-folders-etcd.md.
+  // `run` turns it on for its agents. See journal/bugs/533-full-disk-kills-the-folders-etcd.md.
   app.add_option("--spare-bytes", options->spare_bytes)->group("");
   // While that file exists, a paused run cannot trim what a command has come for; there is no speed to measure. Off,
   // since --retain then frees nothing. Commands that start a folder's cluster turn it on. See
-  // journal/bug-746-pin-trims-its-span.md.
+  // journal/bugs/746-pin-trims-its-span.md.
   app.add_option("--hold-trims-while", options->hold_trims)->group("");
   // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
   // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
-  // cloud machines. See journal/buffered-or-direct-writes.md.
+  // cloud machines. See journal/frames/buffered-or-direct-writes.md.
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   // Keeps the coordinator's work, 0.22 cores among 600 agents, apart from the frames; what that gains was not measured.
-  // Off, since it takes a whole machine. Turn it on for one or two among hundreds. See journal/six-hundred-machines.md.
+  // Off, since it takes a whole machine. Turn it on for one or two among hundreds. See
+  // journal/clients/six-hundred-machines.md.
   app.add_flag("--coordinate-only", options->coordinate_only,
                "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");
   // Lets a stage's own threads use other cores; that gain was not measured. Off, since a crowded machine's nodes made
   // 10,331 rounds/s when they took turns on cores, and 4,035 when the kernel scheduled them. Turn it on if a stage
-  // starts threads. See journal/cache-and-cores.md.
+  // starts threads. See journal/frames/cache-and-cores.md.
   app.add_flag("--no-pinning", options->no_pinning,
                "Never pin nodes to cores, however many there are; for stages with threads");
   return [options] { return serve(*options); };

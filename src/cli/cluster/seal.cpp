@@ -46,7 +46,7 @@ Action define(CLI::App& app) {
   app.add_option("name", options->name, "The input node, or with --output the output")->required();
   app.add_flag("--output", options->is_output, "Seal an output; whatever that cuts off is computed again");
   // Ends a wait that could last for ever; there is nothing to measure. Off, since acknowledged rounds may be lost. Give
-  // it only when the disks will never come back. See journal/log-seal-model.md.
+  // it only when the disks will never come back. See journal/recovery/log-seal-model.md.
   app.add_flag("--accept-loss", options->accept_loss, "Yes, acknowledged rounds may be lost");
   app.footer(
       "A feed stays closed when too many of its machines are gone or have restarted, since a restarted machine\n"

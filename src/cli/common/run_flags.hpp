@@ -20,7 +20,7 @@ struct RunFlags {
     app.add_option("--rate", rate, "Rounds per second, or max (default: the graph's)")->type_name("R|max");
     // `greedy` used 6 to 10% less CPU on a chain, and is 3 to 10% faster where clocks steer. It is not the default,
     // since it leaves links no slack; choose it when only the rate counts. `barrier` gains nothing, is about 50 times
-    // slower, and is for comparisons. See journal/when-clocks-coast.md.
+    // slower, and is for comparisons. See journal/clocks/when-clocks-coast.md.
     app.add_option_function<std::string>(
            "--pacing", [this](const std::string& word) { options.clock.pacing = kPacings.at(word); },
            "How nodes keep time (default: elastic)")
@@ -29,11 +29,11 @@ struct RunFlags {
         ->type_name("SEED");
     // Spares the rewind that it takes to draw feeds to their senders; that gain was not measured. Off, since 64 feeds
     // that entered at the wrong machines ran at half the rate. Turn it on if senders come and go on the agents' hosts.
-    // See journal/drawing-heads.md.
+    // See journal/observatory/drawing-heads.md.
     app.add_flag("--fixed-heads", options.fixed_heads, "Do not move a feed to the machine that its sender runs on");
     // Bounds the disk that a run takes. Off, since it deletes input that cannot be had again, and deleting slows the
     // disk: 99% of input was acknowledged in 30 to 47 ms, against 17 to 70 without. Turn it on for a run that would
-    // outgrow its disks. See journal/live-tier.md.
+    // outgrow its disks. See journal/frames/live-tier.md.
     app.add_option("--retain", options.retain,
                    "Delete all but the latest N rounds of input and output (default: keep all)")
         ->type_name("N")

@@ -2,7 +2,7 @@
 //
 // A cut is held once two machines have each snapshot in memory, which is all that a rewind after one failure needs.
 // One at a time of those is then saved, and is safe once it is on enough disks. So a slow disk delays trimming, but
-// does not lengthen a replay. See journal/large-states.md.
+// does not lengthen a replay. See journal/recovery/large-states.md.
 //
 // What the machines report having is the truth. The plan only lists the old checkpoints that are to be kept.
 #pragma once

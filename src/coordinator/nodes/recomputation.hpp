@@ -3,7 +3,7 @@
 // into their old segment. Then the graph leaps forward to its latest checkpoint.
 //
 // A run that has ended is mended in the same way, with nodes that run only as far as it takes.
-// journal/computing-output-again.md has the reasons.
+// journal/recovery/computing-output-again.md has the reasons.
 #pragma once
 
 #include "coordinator/checkpoints/cut_keeper.hpp"

@@ -5,7 +5,7 @@
 namespace tidelock {
 namespace {
 
-// journal/stragglers.md has the measurements behind these.
+// journal/recovery/stragglers.md has the measurements behind these.
 constexpr Duration kPatience = 400ms;
 constexpr Duration kPatienceIfOnSchedule = 1s;
 constexpr Duration kPatienceIfNeverFaster = 3s;

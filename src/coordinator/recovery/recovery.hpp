@@ -1,4 +1,4 @@
-// Rebuilds etcd's records from the plans on the disks; journal/histories-are-not-merged.md has the reasons.
+// Rebuilds etcd's records from the plans on the disks; journal/recovery/histories-are-not-merged.md has the reasons.
 //
 // An agent names the plans of its own that the map does not cover. They are fetched and taken in one at a time; see
 // cluster/reconcile.hpp. `recover` lets that begin, and the cluster is back in service when no machine that is up

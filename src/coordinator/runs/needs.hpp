@@ -4,7 +4,7 @@
 //   - a drained machine can be switched off only if no need relies on it.
 //
 // A need is met by copies that machines have reported, and never by the lack of a complaint. One that is not met relies
-// on every machine that has not been heard, since the rest may be there. See journal/what-a-run-needs.md.
+// on every machine that has not been heard, since the rest may be there. See journal/recovery/what-a-run-needs.md.
 #pragma once
 
 #include "cluster/index_entry.hpp"

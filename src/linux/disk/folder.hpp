@@ -12,7 +12,7 @@
 
 namespace tidelock {
 
-// Which is faster depends on the machine: see journal/buffered-or-direct-writes.md.
+// Which is faster depends on the machine: see journal/frames/buffered-or-direct-writes.md.
 enum class WriteMode { buffered, direct };
 
 // Each operation opens its file anew. That costs microseconds, holds no descriptors, and gives every write its own

@@ -1,6 +1,6 @@
 // How fast a removed file's blocks are freed. A file system that discards what it frees keeps the disk from other work
 // meanwhile, so freeing runs just a little faster than writing: it never falls behind, and never comes in bursts.
-// See journal/live-tier.md.
+// See journal/frames/live-tier.md.
 #pragma once
 
 #include <atomic>

@@ -1,6 +1,6 @@
 // Room that is set aside on a disk, in a file with no name. A run frees room by trimming, and trims only up to a
 // checkpoint that is on disk. So the logs do not get the last room. It is little, since they wait until it is whole.
-// See journal/bug-963-no-checkpoint-on-full-disks.md.
+// See journal/bugs/963-no-checkpoint-on-full-disks.md.
 #pragma once
 
 #include <atomic>

@@ -51,7 +51,7 @@ std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, con
 void check_encrypts(const Challenge& challenge) {
   if (challenge.encrypt != 0) return;
   // Lets a client talk to agents that have --no-encrypt; its own gain was not measured. Off, since an impostor could
-  // then ask for no cipher. Set it only for such a cluster. See journal/bug-214-local-user-takes-over.md.
+  // then ask for no cipher. Set it only for such a cluster. See journal/bugs/214-local-user-takes-over.md.
   const char* allowed = std::getenv(kPlainVariable);  // NOLINT(*mt-unsafe)
   if (allowed != nullptr && allowed == std::string_view("1")) return;
   throw Malformed(fmt::format("{}; start no agent with --no-encrypt, or else all of them, and give clients {}=1",

@@ -1,5 +1,5 @@
 // No other machine takes a snapshot that does not match its checksum, so its cut can never become safe.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,7 +1,7 @@
 // What could not be done, or not be reported, at the first try.
 #include "client/control_call.hpp"
 #include "coordinator/runs/rerun_pace.hpp"
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

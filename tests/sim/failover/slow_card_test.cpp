@@ -1,6 +1,6 @@
 // With three machines or more, a run ends although one fault never does (docs/simulator.md, `outlasts`), and the
 // cluster takes work away from a machine that holds the rest back (docs/sick-machines.md).
-// journal/what-the-seeds-found.md has seed 4010369 as "still open"; this is the same fault with no other.
+// journal/testing/what-the-seeds-found.md has seed 4010369 as "still open"; this is the same fault with no other.
 //
 // The coordinator's card is slow, within the range that the seeds draw. Every report reaches it late, so it blames the
 // sound machines in turn, and keeps its role and its nodes. A run of 6 s is not done after two minutes, and has rewound

@@ -1,5 +1,5 @@
 // A machine whose card cannot carry its reports as fast as it makes them.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

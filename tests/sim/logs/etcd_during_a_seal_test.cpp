@@ -1,6 +1,6 @@
 // A log whose members are all healthy takes a machine in, and something dies at each step of that.
 #include "cluster/versions.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,7 +1,7 @@
 // An address leads to another agent than the one that has it in the map.
 #include "checkpoint/exchange.hpp"
 #include "core/wire.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,5 +1,5 @@
 // Five machines promise to survive the loss of any two, also of input that is acknowledged while others are away.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

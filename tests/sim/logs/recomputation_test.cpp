@@ -1,5 +1,5 @@
 // Saved output that has lost every copy, while its input is still there.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

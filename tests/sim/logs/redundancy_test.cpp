@@ -1,6 +1,6 @@
 // "Clean" and "can be switched off" are said only of what has been seen.
 #include "operators/stock.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "core/wire.hpp"
 #include "log/service.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

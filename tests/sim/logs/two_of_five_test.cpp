@@ -1,5 +1,5 @@
 // Among five or more machines, two cannot give input what it is promised. The feeds wait, and all else goes on.
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,5 +1,5 @@
 // A feed is sealed with no process left to vouch for its end, and one machine cannot save the plan that says so.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,5 +1,5 @@
 // A log's files are deleted or cut short under a running agent, and the scrub is far away.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

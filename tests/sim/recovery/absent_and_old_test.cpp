@@ -1,6 +1,6 @@
 // Among five machines any two disks may be lost, however many other machines are merely away.
 #include "client/control_call.hpp"
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,7 +1,7 @@
 // What clients are told when etcd has lost some or all of what it had.
 #include "cluster/reconcile.hpp"
 #include "cluster/records.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,5 +1,5 @@
 // Blank machines cannot know that an empty etcd has lost a cluster, so they may found one of their own on it.
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,6 +1,6 @@
 // Clients that outlive etcd. They go on if the run still has all that they were told, and only then.
 #include "cluster/versions.hpp"
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

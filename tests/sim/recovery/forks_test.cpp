@@ -1,5 +1,5 @@
 // Two groups of machines each go on from one snapshot of etcd, and then meet.
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,6 +1,6 @@
 // When a run may go on after a recovery, and what a disk that comes back late may change.
 #include "coordinator/status/describe.hpp"
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

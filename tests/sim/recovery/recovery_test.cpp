@@ -1,5 +1,5 @@
 // etcd loses its data while a mirrored feed is being written.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,6 +1,6 @@
 // An etcd that has been emptied gives out the same revisions again, for other records.
 #include "client/control_call.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,6 +1,6 @@
 // A deletion outlasts every disk that first recorded it, and then the loss of etcd.
 #include "core/codec.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,5 +1,5 @@
 // A version of a run goes only if what is left has every round that it must keep, and every order that it was given.
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,7 +1,7 @@
 // What an audit has found must last as long as the word that it has got that far.
 #include "client/rerun_planner.hpp"
 #include "coordinator/facts/progress.hpp"
-#include "histories.hpp"
+#include "support/histories.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,6 +1,6 @@
 // What status has shown once, it never takes back.
 #include "coordinator/facts/progress.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

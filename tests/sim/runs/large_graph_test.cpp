@@ -1,5 +1,5 @@
 // A graph with far more links than nodes, as a corner turn has.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -1,7 +1,7 @@
 // What grows with a graph may be larger than any one write to etcd.
 #include "cluster/paged_value.hpp"
 #include "cluster/records.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

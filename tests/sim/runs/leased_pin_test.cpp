@@ -1,5 +1,5 @@
 // The pin of an export that wants all that a run still has.
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -2,7 +2,7 @@
 #include "client/control_call.hpp"
 #include "client/rerun_planner.hpp"
 #include "core/codec.hpp"
-#include "small_run.hpp"
+#include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {

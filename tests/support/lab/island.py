@@ -1,5 +1,6 @@
 """A second network, joined to the script's own by one cable."""
-from limits_lab import *
+import os, shutil, subprocess as sp, sys
+from .processes import T, need, until
 
 HERE, THERE = "10.77.0.1", "10.77.0.2"
 

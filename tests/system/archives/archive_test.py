@@ -9,7 +9,7 @@ import signal
 import subprocess
 import unittest
 
-from support import Case, Run, attempt, build_plugin, named, tidelock
+from support.cli import Case, Run, attempt, build_plugin, named, tidelock
 
 ROUNDS, FRAME = 3000, 1024
 FIRST = "0" * 15  # The name of a first piece.

@@ -2,9 +2,10 @@
 """docs/audits.md: a re-run "does not give way to a run whose feed has been silent for 2 s". Beside a run with --pacing barrier that only waits
 for input, and whose delays add up to more than 150 ms, every audit and replay on the cluster crawls at the floor of 20 s for each checkpoint.
 An audit of under 2 s takes 40."""
+# Bug: 240
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace("[defaults]\n", "[defaults]\ndelay = 400\nbound = 800\n")); c.cluster(3); took = {}

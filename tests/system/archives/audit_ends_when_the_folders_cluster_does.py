@@ -4,9 +4,10 @@ That needs no fault: `tidelock run` ends when its own run does, and a cluster th
 a stopped folder ends with that command. Yet all of these work on a stopped folder, and `read`, `feed` and `export` notice the same event.
 
 Steps: `tidelock run --rounds N`; shortly before its end start an audit and a replay of it; wait 60 s after it has ended."""
+# Bug: 232
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     run = c.run("--rounds", 24000, "--synthetic", 1); need(until(lambda: c.saved() >= 19000, 60), "not saved")

@@ -6,9 +6,10 @@ Steps: a plugin has a parameter with a fallback, and the graph leaves it out. Th
 with the fixed plugin gives other bytes in nearly every round, and `audit ARCHIVE --plugin` says `different`. But
 `audit --plugin` on the cluster says `identical`, "with other code for a plugin", and `replay --plugin` saves the old bytes.
 With the argument `step` the same fix is made in the step function, and all three agree."""
+# Bug: 524
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 STAGE = """#include <tidelock/stage.hpp>
 struct Gain : tidelock::Stage {

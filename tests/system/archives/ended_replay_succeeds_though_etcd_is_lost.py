@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """A replay that had saved all its rounds exited 1 with "somebody has stopped the replay", if etcd was lost while it waited for full redundancy."""
+# Bug: 385
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 import base64, urllib.request
 
 with Lab() as c:

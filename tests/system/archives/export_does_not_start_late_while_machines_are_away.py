@@ -9,9 +9,10 @@ With the argument `up`, no machine is switched off, and all is well. With `gone`
 
 Cause: archive/export_plan.cpp, find_start, passes over any checkpoint that the machines which are up cannot give, and
 linux/cluster/served_observation.cpp lists only theirs. Neither asks whether a machine that is away may have an earlier one."""
+# Bug: 818
 # Cases: up, gone
 import re
-from lab import *
+from support.lab import *
 
 ROUNDS = 20000
 

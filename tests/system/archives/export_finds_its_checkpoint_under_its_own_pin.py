@@ -3,8 +3,9 @@
 
 The audits' checkpoints are further apart than --retain reaches: by order, or with the argument `large` by default, since a node has 40 MB of state.
 An export of all of the run starts at round A. `export --from A+200` exited 1, since its own pin ruled that checkpoint out."""
+# Bug: 823
 import re
-from lab import *
+from support.lab import *
 
 OPTIONS = ["--rate", 2000, "--retain", 6000, "--synthetic", 1, *["--checkpoint-every", 200000] * ("large" not in sys.argv)]
 with Lab() as c:

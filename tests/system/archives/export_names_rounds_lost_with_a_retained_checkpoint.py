@@ -5,8 +5,9 @@ The audits' checkpoints are further apart than --retain reaches, so an export st
 thousands of rounds later, exits 0, and names nothing, though those rounds can be read. With CONTROL=1 there are records, which are lost as well, and it names them.
 
 Cause: Export::what_is_left_out (cli/archive/export.cpp) compares the start with first_cuts_due, which is the next multiple of the stride, and so beyond the run's end."""
+# Bug: 886
 import re
-from limits_lab import *
+from support.lab import *
 
 OPTIONS = ["--rate", 2000, "--retain", 14000, "--synthetic", 1, "--checkpoint-every", 500 if "CONTROL" in os.environ else 200000]
 with Lab() as c:

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Whoever exports a whole run may be about to delete it, as for an upgrade. The archive has neither a pin that trimming has passed, nor input
 beyond the outputs, and `export` did not say so. It must, and its advice must bring both along."""
+# Bug: 525
 import re, sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 TWO_FEEDS = GRAPH + '[[node]]\nname = "late"\nstage = "input"\n[[link]]\nfrom = "late"\nto = "sum"\n'
 with Lab() as c:

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""As 231_long_export_signs_an_unreadable_archive.py, but the checkpoints are made for real, and exported. That takes 4 GB in /dev/shm, to spare the
+"""As tests/system/archives/long_export_can_be_opened.py, but the checkpoints are made for real, and exported. That takes 4 GB in /dev/shm, to spare the
 syncs. Without that room they go to the disk, and the syncs are left out."""
+# Bug: 231
 # Cores: 4
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 import hashlib
 
 N = 150_000

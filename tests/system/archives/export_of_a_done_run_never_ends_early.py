@@ -6,10 +6,11 @@ to boot. No disk is lost or old. After `recover`, `read` rightly exits 1, since 
 With `fed` the graph has a feed, and one of the three is drained. With `stopped` the first part ended by `stop`, and `export` exits 1.
 
 ServedObservation::ask_end (linux/cluster/served_observation.cpp) took options.rounds for an output's end whenever the plan says `done`, also while that output is in doubt."""
+# Bug: 937
 # Cases: fed, stopped
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case = 2000, sys.argv[1:]; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -2,9 +2,10 @@
 """Among five machines any two may be lost, and an import's checkpoint stands in for all the input before it.
 
 973 among five machines. For 20 s only two disks have room for a checkpoint's file. `import` exits 0 and ends its cluster with that checkpoint on the two alone."""
+# Bug: 857
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 SHIM = r'''#include <errno.h>
 #include <fcntl.h>

@@ -5,9 +5,10 @@ A span that starts at a checkpoint is imported into a new folder, whose disks ta
 The run lacks its first checkpoint, so its first rounds can never be audited, replayed, exported or computed again. With `quick` the disks are as usual.
 
 The import was confirmed whatever had become of that checkpoint, and await_seals (cli/common/watch_run.hpp) waits only 5 s."""
+# Bug: 973
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 SHIM = r'''#include <fcntl.h>
 #include <stdarg.h>

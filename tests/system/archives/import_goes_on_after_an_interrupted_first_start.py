@@ -3,9 +3,10 @@
 
 Steps: an import into a new folder gets Ctrl-C just as that folder's etcd has made its first log. The same command then says nothing for a minute, and
 exits 1 with "no answer", every time. With the argument `late` the interruption comes a little later, and all is well."""
+# Bug: 622
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

@@ -4,9 +4,10 @@
 Steps: a graph has an input node that is only logged: no link, no output. A span is exported and imported. Both say that they have
 rounds 1100 up to 2000. `audit ARCHIVE --from 1100`, and `export` and `pin` of the import from 1100, are refused with exit 2. With the
 argument `linked` that input feeds the others, and all is well."""
+# Bug: 532
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

@@ -5,9 +5,10 @@ an export of that run signs the shortened feed.
 
 Steps: a graph with a wide feed that is only recorded (an `input` node with no link), beside a thin one that is computed on. Export it,
 import it, and read the recorded feed back. The same happens to the last rounds of a feed whose path to the outputs has a long delay."""
+# Bug: 230
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N, WIDE = 8000, 65536
 with Lab() as c:

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/archive.md: an import "can be read, audited, replayed and exported like any run, from its first round on". About every other import of a
 short span of a graph with no feed exits 0 with a clean status, and can then not be audited or replayed: "no disk has the checkpoint"."""
+# Bug: 243
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

@@ -4,9 +4,10 @@
 Steps: `import ARCHIVE --dir NEW --machines 3` is interrupted while the new folder's etcd starts. The same command then waits for
 ever, and says nothing. (Without --machines it succeeds, but makes a cluster of two machines instead of three.) With the argument
 `later`, it is interrupted once the machines have their folders, and goes on."""
+# Bug: 529
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

@@ -5,9 +5,9 @@ import platform
 import unittest
 from pathlib import Path
 
-from support import Case, attempt, tidelock
+from support.cli import Case, attempt, tidelock
 
-KEPT = Path(__file__).with_name("kept")
+KEPT = Path(__file__).resolve().parents[2] / "support/kept"
 TRUST = "--trust", KEPT / "signer.pem"
 RETIRED_OUTPUT = "a208ef7ab66d1c310f89e8ed2b225a7ea494fa5bc74f1ad4101e9a9a345484e8"
 

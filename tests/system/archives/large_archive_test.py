@@ -11,7 +11,7 @@ import time
 import unittest
 from pathlib import Path
 
-from support import Cluster, attempt, eventually, program, tidelock
+from support.agents import Cluster, attempt, eventually, program, tidelock
 
 ROUNDS, RATE, FRAME, PIECE = 8192, 8000, 4096, 256
 STRIDE = 1024

@@ -5,9 +5,10 @@
 checkpoint, and the last rounds of output. Even when there is room again, none of it can be exported. With `roomy` it can. It needs `unshare`, and mounts file systems of its own.
 
 RunSteering::trim (coordinator/runs/run_steering.cpp) trims such an output past the last checkpoint, and an export needs every log from one checkpoint on."""
+# Bug: 940
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 MORE = 7500; data = os.urandom(30000 * F)
 with Lab() as c:

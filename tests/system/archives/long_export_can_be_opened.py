@@ -3,9 +3,10 @@
 manifest of over 64 MiB. It must be opened, and in a time that grows no faster than it does.
 
 To make that many takes minutes and 4 GB, so this lists one checkpoint of a small export 900,000 times, and signs that."""
+# Bug: 231
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config"); archive = c.root / "archive"

@@ -5,8 +5,9 @@ A run with `--retain` ends on disks that have no room for its checkpoint. All of
 be exported. With `roomy` it can. It needs `unshare`, and mounts small file systems of its own.
 
 RunSteering::trim (coordinator/runs/run_steering.cpp) trims an output past the last checkpoint while its disks are full, and an export needs every log from one checkpoint on."""
+# Bug: 817
 import sys
-from limits_lab import *
+from support.lab import *
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, size = 4000, "400m" if "roomy" in sys.argv else "24m"
 with Lab() as c:

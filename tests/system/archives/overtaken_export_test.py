@@ -1,7 +1,7 @@
 """An export that is slower than trimming."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class OvertakenExport(Scenario):

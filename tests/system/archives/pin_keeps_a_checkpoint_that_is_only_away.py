@@ -9,8 +9,9 @@ With the argument `up` it is pinned just before they are switched off, and all i
 
 Cause: coordinator/checkpoints/pins.cpp, pin, counts only the records of machines that are up. Without one it holds no input before the span, so the
 checkpoint is of no use, and is deleted, when its holders return."""
+# Bug: 824
 import re
-from lab import *
+from support.lab import *
 
 SPAN = ["--from", 6100, "--to", 6400]
 with Lab() as c:

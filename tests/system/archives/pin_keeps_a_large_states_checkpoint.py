@@ -3,8 +3,9 @@
 
 The audits' checkpoints are further apart than --retain reaches: by order, or with the argument `large` by default, since a node has 40 MB of state.
 The run still has its own checkpoints, and the last 500 rounds can be exported. They are pinned. Once the run had gone on, they could not."""
+# Bug: 822
 import re
-from lab import *
+from support.lab import *
 
 OPTIONS = ["--rate", 2000, "--retain", 6000, "--synthetic", 1, *["--checkpoint-every", 200000] * ("large" not in sys.argv)]
 with Lab() as c:

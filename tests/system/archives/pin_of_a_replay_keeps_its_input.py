@@ -2,9 +2,10 @@
 """docs/audits.md: a pin "keeps the span of every feed and output, the checkpoint before it and the input since", and `audit` and `replay` "work
 within it as they always did". `pin --run REPLAY` exits 0, says that the rounds stay with their checkpoint, and status lists it. But the input
 belongs to the run that was replayed, whose --retain then deletes it for good. The audit says that the replay "has been trimmed"."""
+# Bug: 237
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N = 3000; sky = os.urandom(5 * N * F); span = ["--from", 1200, "--to", 2000]
 with Lab() as c:

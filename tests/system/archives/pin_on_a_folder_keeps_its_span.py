@@ -7,10 +7,11 @@ asked for. `pin` exits 2, and the rounds that were there when it was typed are g
 With `stopped`, the run is stopped first, and the pin holds.
 
 AnyCluster (cli/common/any_cluster.hpp) holds a run back only for `stop`. For every other command it starts the agents, and waits for a recovery check, with the run going."""
+# Bug: 746
 # Cases: stopped
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 1 }'))

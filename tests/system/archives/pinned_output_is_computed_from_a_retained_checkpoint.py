@@ -6,8 +6,9 @@ exported. Then the output's files are lost. The retained rounds are computed aga
 and input are on the disks. With CONTROL=1 the pin has a record, and they are.
 
 Cause: CutKeeper::add_pinned_starts (coordinator/checkpoints/cut_keeper.cpp) passes over a pin that has no `cut`, so the checkpoint that choose_retained keeps for it is never a start."""
+# Bug: 885
 import re
-from limits_lab import *
+from support.lab import *
 
 OPTIONS = ["--rate", 2000, "--retain", 6000, "--synthetic", 1, "--checkpoint-every", 500 if "CONTROL" in os.environ else 200000]
 with Lab() as c:

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/audits.md, on `no disk has the checkpoint at round R any more`: "Run the command again. It starts from an earlier one." A replay never
 does. The same command fails in the same way for ever, though under another --name it succeeds."""
+# Bug: 238
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--rounds", 3000, "--checkpoint-every", 500, "--rate", "max", "--synthetic", 1).returncode == 0, "submit")

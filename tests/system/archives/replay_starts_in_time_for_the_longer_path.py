@@ -5,9 +5,10 @@ stages that have nothing to settle save other bytes than the graph gives, with e
 
 Steps: two antennas, one of them delayed by 500 rounds more, into a `mix` with more pages than there are rounds, which so remembers nothing.
 Replay through that from round 0, and from round 2000, and compare."""
+# Bug: 241
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N, FROM = 3000, 2000
 def graph(pages, late):

@@ -5,9 +5,10 @@ the graph leaves out get the new code's fallbacks".
 Steps: a plugin gets one more parameter, whose fallback leaves its bytes as they were. `replay --graph`, with the very same text beside the
 new plugin, and `--from 2000`, exits 0. Its stages have started new, and every round differs from what the graph gives.
 With the argument `plugin` the same file is given as `--plugin`, and with `same` it has no new parameter; then every round is right."""
+# Bug: 620
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 STAGE = """#include <tidelock/stage.hpp>
 struct Total : tidelock::Stage {

@@ -5,9 +5,10 @@ input, also in a run that has ended.
 Steps: a run ends, and is replayed from round 0. One round of the replay's output is damaged on each disk. The run that it
 repeats is whole. `read` exits 1 with "has lost every copy" for good. The same `replay` command, which "watches or resumes" it,
 exits 0 and mends nothing. With the argument `original`, the damage is to the first run's output, which is computed again."""
+# Bug: 523
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 RUN = "g" if "original" in sys.argv else "r"
 with Lab() as c:

@@ -7,8 +7,8 @@ import signal
 import subprocess
 import unittest
 
-from nights import FRAME, GRAPH, Nights
-from support import ROOT, eventually, named, program
+from support.nights import FRAME, GRAPH, Nights
+from support.agents import ROOT, eventually, named, program
 
 # `suspect` has no output, and what it writes is stirred into the state of the node after it.
 SUSPECT = """
@@ -36,7 +36,7 @@ class Reruns(Nights):
     def build_plugin(self, folder, *flags, source="faulty_stages.cpp"):
         (self.root / folder).mkdir(exist_ok=True)
         subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", *flags, "-o", self.root / folder / "sum.so",
-                        ROOT / "tests/cli" / source], check=True)
+                        ROOT / "tests/support/stages" / source], check=True)
         return self.root / folder / "sum.so"
 
     def test_a_span_is_audited_and_replayed_from_the_checkpoint_before_it(self):

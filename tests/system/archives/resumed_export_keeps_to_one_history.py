@@ -8,7 +8,8 @@ the new one, signs the mixture and exits 0. With the argument `same`, the same s
 
 Cause: the notes of an unfinished export name only the run's id and the span (cli/archive/export.cpp, Export::run), and
 read_back compares a piece with the notes, never with the run. Two histories of a run, and two copies of a folder, have one id."""
-from lab import *
+# Bug: 521
+from support.lab import *
 
 SAME = "same" in sys.argv
 FRAME, ROUNDS = 16384, 4000

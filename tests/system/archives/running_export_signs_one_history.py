@@ -8,7 +8,8 @@ goes on, signs pieces of both histories, and exits 0. With `again` it is killed 
 
 Cause: cli/archive/export.cpp, check_history, compares with the plan of the export's own view. That view does not adopt a plan of another
 history, so the old plan is compared with itself. The pieces are read by workers, which have views of their own."""
-from recovery_lab import *
+# Bug: 562
+from support.lab import *
 
 FRAME, ROUNDS = 16384, 4000
 with Lab() as c:

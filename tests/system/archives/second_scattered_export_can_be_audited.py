@@ -5,9 +5,10 @@ Steps: two nights are exported with --scatter to the same path, and gathered as 
 in between. Nothing cleans the machines' own folders, so the second gathering also brings the last pieces of the first, longer,
 night. The export signs, prints its hash and exits 0. `audit`, `replay` and `import` refuse the archive with exit 2: a file "has been added".
 With the argument `clean`, the machines' folders are emptied in between."""
+# Bug: 531
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

@@ -5,9 +5,10 @@ processor's own instruction. Such frames all have the same CRC-32C, so the per-r
 in 2^32, but always. A block of 64-byte frames has 16,384 rounds, so a short span seldom has a whole one. Needs c++.
 
 Steps: run and export; audit a span with a --plugin whose gain is another; audit the whole archive with it, for comparison."""
+# Bug: 236
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 SOURCE = r'''#include <nmmintrin.h>
 #include <tidelock/stage.hpp>

@@ -5,11 +5,12 @@ A live run is given `--retain` by submitting it again, as docs/alerts.md advises
 time in UTC with "has not kept to one schedule", so a transient that is known by its time cannot be pinned. With `once` it is not submitted again.
 
 timeline_of (cli/common/span_options.cpp) asks whether the run was ever submitted again, though run_requests.cpp keeps the origin when the clock and the last round are the same."""
+# Bug: 743
 # Cases: once
 import sys
 sys.dont_write_bytecode = True
 import datetime
-from limits_lab import *
+from support.lab import *
 
 def utc(t): return datetime.datetime.fromtimestamp(t, datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%f")
 

@@ -4,10 +4,11 @@ docs/sources.md: "`cat recording` is safe".
 The graph is run on Monday's recording. Then its source is pointed at Tuesday's, and it is submitted again, with the graph's name as before. Nothing is
 refused and status is clean: the run ends as `done`, with Monday's samples in its first half and Tuesday's in its second, and `audit` says identical. Piped into
 `tidelock feed`, the same recording is refused at round 0."""
+# Bug: 159
 # Cases: middle
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 N = 12000 if "middle" in sys.argv else 1000
 with Lab() as c:

@@ -12,7 +12,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, named, tidelock
+from support.cli import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, named, tidelock
 
 # Links of 4 GiB each.
 HUGE = CHAIN.replace("frame = 64", "frame = 67108864").replace("link = [", "link = [" + '{ from = "dish", to = "sum" }, ' * 4000)

@@ -4,7 +4,7 @@ import subprocess
 import sys
 import unittest
 
-from support import PROGRAM, ROOT
+from support.cli import PROGRAM, ROOT
 
 
 def on_graph(command, shape, *options):

@@ -4,9 +4,10 @@
 A script opens a LocalCluster, makes a multiprocessing.Pool for its analysis (which forks, by default), runs an observation, and closes the cluster.
 Then cluster.read() never returns, and nor does `tidelock read --dir`; `status` exits 1, and the folder cannot be started again. So it stays for as long
 as any worker lives. With POOL=0 all is well."""
+# Bug: 506
 import multiprocessing, sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 sys.path.insert(0, str(Path(T).parent / "python"))
 try: import tidelock

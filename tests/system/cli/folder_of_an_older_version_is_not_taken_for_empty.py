@@ -3,10 +3,11 @@
 The commits after c752f7a changed the encoding of plans, machines, reports, appends, counters and the graph's file, and raised no version.
 Below is the label and the plan of a machine on which c752f7a finished a run. The folder must be refused, or else read.
 It used to be taken for empty: the plan was called damaged, and `recover` exited 0 without the run."""
+# Bug: 161
 import sys
 sys.dont_write_bytecode = True
 import base64, zlib
-from lab import *
+from support.lab import *
 
 FILES = {
     "label":

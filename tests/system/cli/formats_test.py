@@ -7,8 +7,8 @@ import threading
 import unittest
 from pathlib import Path
 
-from impostor import crc32c, pack
-from support import Cluster, attempt, eventually, small_graph
+from support.impostor import crc32c, pack
+from support.agents import Cluster, attempt, eventually, small_graph
 
 
 def checked_file(fields):

@@ -4,7 +4,7 @@ import re
 import subprocess
 import unittest
 
-from support import PROGRAM
+from support.cli import PROGRAM
 
 
 def help_of(*command):

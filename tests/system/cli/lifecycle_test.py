@@ -8,7 +8,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from support import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, eventually, named, tidelock
+from support.cli import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, eventually, named, tidelock
 
 
 def processes():

@@ -5,9 +5,10 @@ One stage turns on flush-to-zero in its constructor, as signal processing often 
 On a cluster each has a process of its own. `reference` and the audit of an archive run both in one thread, so the second has other bytes, and the audit blames it. With FTZ=0 all agree.
 
 Cause: nothing saves and restores the floating-point environment around a stage that shares its thread (src/graph/reference_run.cpp)."""
+# Bug: 926
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 import platform
 sys.path.insert(0, str(Path(T).parent / "python"))
 try: import tidelock; tidelock.connect

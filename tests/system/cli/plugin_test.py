@@ -7,7 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from support import BUILD, ROOT
+from support.cli import BUILD, ROOT
 
 EXAMPLE = ROOT / "examples/moving_average"
 

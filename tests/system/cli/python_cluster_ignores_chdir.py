@@ -5,9 +5,10 @@ Two nights each have a folder `cluster`. A script or a notebook connects to the 
 night's. The same object now reads the other night's frames, and its `delete` deletes the other night's run. With CONTROL=1 the name is absolute.
 
 Cause: Cluster.__init__ (python/tidelock/cluster.py) kept `dir`, `key` and etcd's files as they were given, and each call resolved them anew. Only LocalCluster makes its path absolute."""
+# Bug: 783
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(T).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

@@ -5,10 +5,11 @@
 pins them, or with `submit` resumes the run without `retain`. The paused run has raced on meanwhile, and the span is gone. With `stopped`, the run is stopped first, and it holds.
 
 Cause: BackgroundCluster (python/native/client.cpp) starts the agents at once, and without hold_trims, unlike `run` and the commands."""
+# Bug: 854
 # Cases: submit, stopped
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(T).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

@@ -4,9 +4,10 @@
 A feed has 100 rounds. `open_feed(start=5000).acked` is 5000, and stays so after its write has been refused for the gap.
 
 Cause: Feeder::acked (python/native/client.hpp) gives LogWriter::acked, which begins at `first`, before the head has accepted that."""
+# Bug: 724
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(T).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[3]
 BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 sys.path.insert(0, str(BUILD / "python"))
 import tidelock  # noqa: E402

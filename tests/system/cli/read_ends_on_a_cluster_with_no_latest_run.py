@@ -2,9 +2,10 @@
 """docs/archive.md: commands need --run to mean an import, "even in a folder that has no other"; docs/python.md: "A mistake raises BadInput".
 On a running LocalCluster that has only imports and replays, or whose runs have been deleted, `read --dir` and Python's read() and follow() never
 return if --run is left out, or is mistyped. With --etcd, or once the cluster has stopped, they fail at once. Needs `make python`."""
+# Bug: 242
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config"); folder = c.root / "local"

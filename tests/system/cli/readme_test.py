@@ -10,7 +10,7 @@ import urllib.request
 from array import array
 from pathlib import Path
 
-from support import PROGRAM, ROOT
+from support.scenarios import PROGRAM, ROOT
 
 from oracle import Pool, digests, right_digests
 from shapes import Graph

@@ -3,9 +3,10 @@
 `tidelock reference` exits 0 with those lines among the frames, so every later frame is out of place. With STREAM=stderr the two agree.
 
 Cause: print_output (src/cli/graph/reference.cpp) writes the frames to the standard output that the stages share with it."""
+# Bug: 727
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 STAGE = '''#include <algorithm>
 #include <cstdio>

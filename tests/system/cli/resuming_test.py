@@ -5,8 +5,8 @@ import os
 import signal
 import unittest
 
-from nights import GRAPH, Nights
-from support import eventually, named
+from support.nights import GRAPH, Nights
+from support.agents import eventually, named
 
 
 class Resuming(Nights):

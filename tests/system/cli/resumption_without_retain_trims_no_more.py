@@ -5,11 +5,12 @@
 deleted first. With `with-etcd` the folder is whole, and none are.
 
 `run` (cli/observe/run.cpp) gives its order before the agents start only if etcd has the run. Otherwise the recovery lets the run go on under the old retention."""
+# Bug: 753
 # Cases: with-etcd
 import sys
 sys.dont_write_bytecode = True
 import re
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     def first(): r = c("read", "out"); need(found := re.search(r"starts at round (\d+)", said(r)), said(r)); return int(found[1])

@@ -2,9 +2,10 @@
 """--retain N keeps "the latest N rounds", --rounds N ends "once every output has saved this many", and `feed --from R` sends "rounds R, R+1, ...".
 With a leading zero, as from printf %06d or from the name of an archive's piece, those numbers are silently taken for octal, while `read --from`,
 `audit` and `export` take the same text for decimal. So --retain 010000 deletes all but 4,096 rounds, and --rounds 010000 exits 0 after 4,096."""
+# Bug: 239
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); bad = False

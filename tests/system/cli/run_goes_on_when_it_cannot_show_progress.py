@@ -2,9 +2,10 @@
 """A command must not crash. If standard error cannot be written, because the terminal has gone (`tidelock run ... & disown`, and a logout) or the
 log's disk is full, the next progress line ends the whole cluster and its observation, and `run` dies of SIGABRT. `audit`, `replay`, `export`
 and `import` abort in the same way, even after their work is done."""
+# Bug: 244
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 import pty, resource
 
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))

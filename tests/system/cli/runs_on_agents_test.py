@@ -7,8 +7,8 @@ import subprocess
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from nights import FRAME, Nights
-from support import attempt, eventually, named, tidelock
+from support.nights import FRAME, Nights
+from support.agents import attempt, eventually, named, tidelock
 
 
 class Runs(Nights):

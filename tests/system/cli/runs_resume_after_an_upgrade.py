@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """docs/deploy.md: a run "that is resumed or audited after an upgrade gives the same bytes". Since bug 161 the folders and the etcd of c29404f were refused.
 
-tests/cli/kept/folder-3.tar.xz is what `leave_behind` made with that program: a finished run and its replay, a deleted one, a stopped one with --retain, a pin that
+tests/support/kept/folder-3.tar.xz is what `leave_behind` made with that program: a finished run and its replay, a deleted one, a stopped one with --retain, a pin that
 trimming has passed and input beyond its output, one that lost its power, and a correlator, whose stages have gained parameters since.
 All must be there after the upgrade, and the last three must go on.
 The cluster is started by `run`, or as in the guide by `agents`, or by those with an `empty` etcd. With TIDELOCK_BEFORE, that program makes the folder afresh."""
+# Bug: 525
 # Cases: agents, empty, correlator, running
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
-import fcntl, lab
+from support.lab import *
+from support.lab import processes
+import fcntl
 
 F = 16; DATA = random.Random(525).randbytes(12000 * F)
 ONE_FEED = GRAPH.replace("frame = 256", f"frame = {F}").replace("rate = 2000\n", "")
@@ -50,8 +52,8 @@ with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")
     two = c.root / "two.toml"; c.graph.write_text(ONE_FEED); two.write_text(TWO_FEEDS)
     c.dir = c.root / "night"; sky = c.dir / "sky.toml"; c.at = ["--dir", str(c.dir)]
-    if "TIDELOCK_BEFORE" in os.environ: lab.T = os.environ["TIDELOCK_BEFORE"]; leave_behind(); lab.T = T
-    else: need(sp.run(["tar", "-xf", "tests/cli/kept/folder-3.tar.xz", "--no-same-owner", "-C", c.root]).returncode == 0, "tar")
+    if "TIDELOCK_BEFORE" in os.environ: processes.T = os.environ["TIDELOCK_BEFORE"]; leave_behind(); processes.T = T
+    else: need(sp.run(["tar", "-xf", "tests/support/kept/folder-3.tar.xz", "--no-same-owner", "-C", c.root]).returncode == 0, "tar")
     if "pack" in sys.argv: sys.exit(sp.run(["tar", "-cSJf", "folder-3.tar.xz", "--exclude=sockets", "--exclude=0.tmp", "-C", c.root, "night"]).returncode)
     if "running" in sys.argv:  # The earlier program still holds the folder.
         fcntl.flock(os.open(c.dir, os.O_RDONLY), fcntl.LOCK_EX)

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import unittest
 
-from support import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, eventually, tidelock
+from support.cli import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, eventually, tidelock
 
 FRAME = 64
 

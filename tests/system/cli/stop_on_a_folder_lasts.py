@@ -4,9 +4,10 @@
 Steps: a stopped run is resumed by `run --retain 10` (a slip), and Ctrl-C follows at once. `runs --dir` calls the run stopped, and
 `stop --dir` exits 0. The next command that starts the folder's cluster, here `audit`, finds the run under way with that
 retention: its sources start, it goes on, and its saved rounds are deleted."""
+# Bug: 530
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.run("--synthetic", 1); need(until(lambda: c.saved() >= 3000), "not saved")

@@ -5,7 +5,7 @@ import subprocess
 import sys
 import unittest
 
-from support import CHAIN, ROOT, Case, tidelock
+from support.cli import CHAIN, ROOT, Case, tidelock
 
 
 class Trace(Case):

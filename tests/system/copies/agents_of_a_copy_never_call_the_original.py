@@ -3,10 +3,11 @@
 
 A live cluster's etcd and disks are backed up, and restored beside it as a drill. The copy's agents must not call the original's coordinator, whose address
 their etcd has: it would take them for its own machines, restarted, and throw those out. With `stranger`, a new machine joins the copy instead."""
+# Bug: 326
 # Cases: stranger
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 N = 500; data = os.urandom(2 * N * F)
 with Lab() as c:

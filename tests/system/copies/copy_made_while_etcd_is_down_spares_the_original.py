@@ -7,10 +7,11 @@ With `intact` the original's etcd is back before the copy is used, and nothing r
 
 Cause: CopyCheck::ask_coordinator believes every agent for good once an answer names a pulse that its etcd has. A coordinator whose etcd is down names the last one
 that it could write, and the copy has that."""
+# Bug: 915
 # Cases: intact
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F); (c.root / "frames").write_bytes(data)

@@ -6,11 +6,11 @@ beside it, with no agent and no disk. `status --etcd THE_COPY` exits 0, with the
 
 Cause: CopyCheck::has_pulse_of compares the revisions of two different etcds. The rebuilt one counts from 1 again, so the snapshot's last pulse looks newer than
 the coordinator's, until the new etcd has had as many writes as the old had in its whole life. Here unrelated keys stand in for a few minutes of that life."""
+# Bug: 851
 # Cases: intact
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
-from recovery_lab import empty_etcd
+from support.lab import *
 import urllib.request
 
 with Lab() as c:

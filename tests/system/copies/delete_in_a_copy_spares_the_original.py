@@ -4,9 +4,10 @@ folder, on all its machines, with exit 0. So `stop --dir COPY` ends the original
 are submitted to it. COPY is a backup (cp -a, rsync, a snapshot) that was taken while the original's cluster ran, and that still runs.
 
 Steps: one finished run in a folder; a live run in the same folder; copy the folder; delete the finished run in the copy; read the original."""
+# Bug: 233
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N = 1000
 with Lab() as c:

@@ -5,7 +5,8 @@ Steps: a snapshot of etcd is restored to a second etcd, and `export` is given th
 disks. With the argument `control` the second etcd is empty.
 
 Cause: cli/archive/leased_pin.hpp makes its own ControlCall, and so does not wait for the pulse. Its `unpin` does, so the pins stay until they lapse."""
-from recovery_lab import *
+# Bug: 563
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F)

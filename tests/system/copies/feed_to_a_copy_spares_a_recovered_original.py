@@ -6,11 +6,11 @@ on the copy, and then one of the copy's agents. The feed exits 0, and its frames
 
 Cause: as in 851, CopyCheck::has_pulse_of compares the revisions of two etcds, so it believes the original's coordinator and drops every doubt for good. The copy's first
 pulse then releases the feed. Unrelated keys stand in for a few minutes of the first etcd's life."""
+# Bug: 855
 # Cases: intact
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
-from recovery_lab import empty_etcd
+from support.lab import *
 import urllib.request
 
 with Lab() as c:

@@ -5,10 +5,11 @@ A snapshot of etcd is restored beside the cluster as a drill, and `feed` is star
 a few seconds, and come back. One of the copy's agents is started. The feed exits 0, and its frames are in the ORIGINAL's feed for good. With `intact` nothing is down.
 
 Cause: since the fix of 852, CopyCheck::ask_orphans believes for good any agent of the same term that has had no coordinator for 2 s. The copy has the original's term."""
+# Bug: 881
 # Cases: intact
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F); (c.root / "frames").write_bytes(data)

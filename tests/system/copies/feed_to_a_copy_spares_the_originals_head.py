@@ -7,7 +7,8 @@ With the argument `all`, every agent of the copy is up first, and only the copy 
 
 Cause: the copy's coordinator has a pulse, and has called its roll. But its feed waits for the third member, so the plan keeps the original's head,
 with its address and incarnation, and the client dials that though it is shown as down."""
-from recovery_lab import *
+# Bug: 623
+from support.lab import *
 
 RUNS = ["g"]
 with Lab() as c:

@@ -6,10 +6,11 @@ A cluster's etcd and disks are backed up, and restored beside it as a drill. Onl
 
 A coordinator that is alone marks nobody as down. ClientSession::await_feed lets the feed go, since the head is the copy's own. That head stays silent, so after 5 s
 LogWriter::keep_connected makes a detour through the next member, which the plan still shows as up at the original's address."""
+# Bug: 756
 # Cases: two
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F); (c.root / "frames").write_bytes(data)

@@ -3,9 +3,10 @@
 folder, even one taken while it was stopped, they act on the ORIGINAL's cluster if that is running. `feed --dir COPY` prints "acked", exits 0,
 and has put its frames into the original's feed, where they can never be changed, so the antenna's own are then refused. The copy has none.
 `submit`, `drain`, `forget`, `rebalance` and Python's connect(COPY) take the same path."""
+# Bug: 234
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N = 1000; sky = os.urandom(2 * N * F)
 with Lab() as c:

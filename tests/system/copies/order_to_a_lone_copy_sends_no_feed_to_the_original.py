@@ -7,10 +7,11 @@ With `no-order` it goes on waiting.
 
 A coordinator that is alone marks nobody as down, and gives no pulse, which is all that holds the feed back (ClientSession::await_feed). But every order asks it for one
 (Coordinator::receive), and the waiting feed takes that for its own."""
+# Bug: 755
 # Cases: no-order
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F); (c.root / "frames").write_bytes(data)

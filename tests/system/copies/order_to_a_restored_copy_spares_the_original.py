@@ -7,7 +7,8 @@ original cluster, from etcd and from every disk. With the argument `control` the
 
 Cause: the copy's record names the original's coordinator, and the key is the same. ControlCall dials it, and a request does not
 say which etcd its client read. The fix of 233 strikes the addresses out only for `run --dir` (LocalCluster::await_etcd)."""
-from recovery_lab import *
+# Bug: 522
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F)
@@ -25,5 +26,5 @@ with Lab() as c:
     print("delete, given to the copy:", deleted.returncode, deleted.stderr.decode())
     time.sleep(2)
     read = c("read", "--run", "g", "--feed", "dish")
-    print("the original: runs", runs(c), "; read exits", read.returncode, read.stderr.decode())
+    print("the original: runs", run_names(c), "; read exits", read.returncode, read.stderr.decode())
     sys.exit(0 if read.returncode == 0 and read.stdout == data else 1)

@@ -5,10 +5,11 @@ A snapshot of etcd is taken at round 500, and restored beside the cluster with n
 coordinator are paused for 5 s. The reader then prints the ORIGINAL's rounds, also those that the copy never had. With `intact` nothing is paused, and it prints none.
 
 Cause: CopyCheck::ask_orphans believes for good any agent of the same term that has had no coordinator for 2 s. The fix of 881 stopped that only for clients that write."""
+# Bug: 925
 # Cases: intact
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F)

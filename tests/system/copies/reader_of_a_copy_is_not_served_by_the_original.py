@@ -7,10 +7,11 @@ passes although the copy has no disk at all. With one of its agents up, status s
 With `gone`, the original is switched off first, and nothing false is said.
 
 ClientSession::await_pulse is called only for orders and feeds. A reader dials whatever address and incarnation the snapshot has, even of a machine that is down."""
+# Bug: 742
 # Cases: gone
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(2000 * F)

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Nothing that is done to a copy of a folder reaches the original's agents, which have the same key: not a client that starts together with
 `run`, not one whose machines the copy lacks, not after the copy's etcd has been rebuilt from its disks, and not through a copy made of links."""
+# Bug: 233
 # Cases: no-etcd, links
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N = 1000; sky = os.urandom(2 * N * F); case = sys.argv[1] if sys.argv[1:] else ""
 with Lab() as c:

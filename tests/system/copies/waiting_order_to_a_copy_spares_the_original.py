@@ -7,7 +7,8 @@ With the argument `late`, the command is given after the copy's agents have take
 
 Cause: ClientSession::await_pulse returns as soon as the copy's new coordinator has written its pulse. The client's view of the
 cluster's record is up to 2.5 s old then, and ControlCall dials the coordinator that it names: the original's."""
-from recovery_lab import *
+# Bug: 534
+from support.lab import *
 
 RUNS = [f"r{i}" for i in range(4)]  # One command for each, since a view may happen to be fresh.
 with Lab() as c:
@@ -34,5 +35,5 @@ with Lab() as c:
     if "late" not in sys.argv: start_copies()
     until(lambda: all(each.poll() is not None for each in deletes), 30)
     print("given to the copy, they exit", [each.returncode for each in deletes])
-    left = runs(c); print("the original has", left, "of", RUNS)
+    left = run_names(c); print("the original has", left, "of", RUNS)
     sys.exit(0 if sorted(left) == RUNS else 1)

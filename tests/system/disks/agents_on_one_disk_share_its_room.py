@@ -6,10 +6,11 @@ share. Each gets a part and keeps it, none has all, and so none writes to a log 
 It needs `unshare`, and mounts a small file system of its own.
 
 Reserve::want (linux/disk/reserve.cpp) allowed each agent an eighth of the disk, however many share it, and Reserve::fill kept a part of what it wanted."""
+# Bug: 907
 # Cases: retain
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, size = 3000, 800 if "roomy" in sys.argv else 400

@@ -4,10 +4,11 @@
 The graph gets far beyond its last checkpoint: here since nobody coordinates, in 747 since it races. Then the disks fill. Most of what they hold is input that has been
 read, and is older than the retention. It can go only once there is a later checkpoint, and a graph that stands reaches none. Nor was a full machine asked for a
 snapshot's second copy, nor was there room to write it. With `restart`, an agent is restarted on its full disk. It needs `unshare`, and mounts small file systems of its own."""
+# Bug: 963
 # Cases: restart
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, FIRST, UNWATCHED, N = 4096, 1000, 45000, 90000

@@ -5,10 +5,11 @@ A run has a state of 8 MiB, and under 1 MiB of logs. Its disks have room for one
 with a part of the room that is set aside, and no log is ever written again. It needs `unshare`, and mounts small file systems of its own.
 
 CheckpointStore::write (checkpoint/checkpoint_store.cpp) let a checkpoint of any size take all the room, and the logs wait until what is set aside is whole."""
+# Bug: 883
 # Cases: second
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, FREE = 1000, 17 if "second" in sys.argv else 9

@@ -6,10 +6,11 @@ the reads of the checkpoints' files for a moment, with EIO. The agent deletes th
 them is never computed. With `both` no disk is lost, and both have that moment, as on one host or shared storage. With `sound` no read fails, and the run goes on.
 
 CheckpointStore's constructor (checkpoint/checkpoint_store.cpp) takes a read that gave nothing for a file with no snapshots, and drop() removes such a file."""
+# Bug: 702
 # Cases: both
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 SHIM = r'''#include <errno.h>
 #include <stdio.h>

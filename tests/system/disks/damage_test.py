@@ -1,7 +1,7 @@
 """Flipped bits and torn tails in logs and checkpoints."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Damage(Scenario):

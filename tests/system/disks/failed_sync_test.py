@@ -1,7 +1,7 @@
 """A sync that fails once, and would succeed if it were tried again."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class FailedSync(Scenario):

@@ -7,10 +7,11 @@ It needs `unshare`, and mounts small file systems of its own.
 
 Since the fix of 585, coordinator/runs/feed_limits.cpp holds every run's feed short of its fullest member's disk. But a member is replaced only once its disk has been
 full (FailureDetector::short_of_disk), which the limit prevents."""
+# Bug: 660
 # Cases: roomy
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N = 4096, 60000

@@ -4,10 +4,11 @@
 As in 197, a recording that is larger than the disks is fed to a run with `--retain`. etcd goes down, and then the coordinator's agent is restarted. Nobody renews the
 feed's limit, which lapses after five seconds (log/head.cpp), and the feed fills the disks. When etcd is back no output and no checkpoint can be saved, so nothing
 can be trimmed, for good. With `no-fault` the run finishes. It needs `unshare`, and mounts small file systems of its own."""
+# Bug: 302
 # Cases: no-fault
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 150000, sys.argv[1:]

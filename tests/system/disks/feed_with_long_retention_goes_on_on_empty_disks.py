@@ -5,10 +5,11 @@ A run of 5,000 rounds has two feeds of 20 MB each, and a `--retain` that is far 
 at 8 MiB, for ever, with "the disks are nearly full", although they are all but empty and the whole run needs 60 MB. With `no-retain` it is taken at once.
 
 coordinator/runs/feed_limits.cpp reserves room for the whole retention of every output, however few rounds are to come and however small the disk is."""
+# Bug: 301
 # Cases: no-retain
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 B, N = 4096, 5000; data = os.urandom(N * B)
 with Lab() as c:

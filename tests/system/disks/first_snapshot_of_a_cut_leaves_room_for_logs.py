@@ -6,10 +6,11 @@ no log is ever written again. With the argument `larger` each state is 2.1 MiB, 
 
 Cause: CheckpointStore::persist (checkpoint/checkpoint_store.cpp) counted only the snapshots that it has been told to write so far. So the first of each cut passes for small, and borrows what is set aside,
 though the rest will not fit. The logs wait until that room is whole again."""
+# Bug: 914
 # Cases: larger
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, FREE, PAGES = 1000, 4, 540 if "larger" in sys.argv else 480

@@ -1,7 +1,7 @@
 """Full disks, under real clients."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class FullDisks(Scenario):

@@ -5,9 +5,10 @@ disk stalls the run with a reason, it goes on when there is room, and `delete` m
 Steps: `tidelock run` has a disk to itself, and fills it, as a run without --retain will. Its etcd, which is on that disk too, dies of it, and
 `run` exits 1. `stop --dir` and `delete --dir` then exit 1 with "No space left on device", so no command can give up the run that
 has filled the disk. With the argument `room`, the disk is made larger first, and they work."""
+# Bug: 533
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 if "inside" not in sys.argv: os.execvp("unshare", ["unshare", "--mount", sys.executable, "-B", *sys.argv, "inside"])
 with Lab() as c:

@@ -5,9 +5,10 @@ One of three is away for a moment, so the feed goes on with two. Their disks fil
 and what was acknowledged meanwhile has only two copies. It needs `unshare`, and mounts small file systems of its own.
 
 A machine was taken in only by a successor, which full disks cannot write, or by a seal if two machines had room (coordinator/logs/ensembles.cpp)."""
+# Bug: 965
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N = 2000

@@ -1,7 +1,7 @@
 """A disk whose syncs never return, while its agent goes on reporting."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class HungDisk(Scenario):

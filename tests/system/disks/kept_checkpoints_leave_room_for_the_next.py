@@ -7,10 +7,11 @@ With `small` the state is 1 MiB, and it finishes. It needs `unshare`, and mounts
 
 The checkpoints that are kept for audits (StretchStore, the .rec files) are written for every stretch that the graph has passed, also far beyond the saved output, and hold tens
 of MiB on two disks. They take whatever a trim frees, and the checkpoint that would let the next trim go ahead does not fit what is set aside."""
+# Bug: 911
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, PAGES, RETAIN = 4096, 100000, 256 if "small" in sys.argv else 1024, ["--retain", 1000]

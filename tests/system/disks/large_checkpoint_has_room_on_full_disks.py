@@ -3,10 +3,11 @@
 
 Another program fills the disks while the graph is far beyond its last checkpoint. The next does not fit the 2 MiB that are set aside, so the input that has been read is
 never trimmed. It needs `unshare`, and mounts small file systems of its own."""
+# Bug: 968
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, FIRST, UNWATCHED, N = 4096, 1000, 45000, 90000

@@ -7,10 +7,11 @@ thousands of old rounds on its disks. With `from-the-start` it has `--retain` al
 
 The checkpoint stays where it was before the race, and nothing is trimmed beyond it. Only feeds are held to a limit (coordinator/runs/feed_limits.cpp), so the output takes the
 room that the next checkpoint needs."""
+# Bug: 747
 # Cases: from-the-start
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 200000, sys.argv[1:]

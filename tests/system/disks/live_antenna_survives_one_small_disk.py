@@ -4,10 +4,11 @@
 Four machines, no `--retain`. One of the feed's three has 10 MiB free, and all others 2 GiB. The graph waits for another feed, which is 35 s late. The feed is held at
 the small disk's limit, its receiver's `--hold` (5 s here) overflows, and the samples are logged as flags. With `roomy` none is lost.
 It needs `unshare`, and mounts small file systems of its own. The cause is that of 660."""
+# Bug: 663
 # Cases: roomy
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 with Lab() as c:

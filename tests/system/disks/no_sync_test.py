@@ -4,7 +4,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from support import PROGRAM, Scenario
+from support.scenarios import PROGRAM, Scenario
 
 
 class NoSync(Scenario):

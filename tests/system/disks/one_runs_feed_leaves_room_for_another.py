@@ -6,10 +6,11 @@ later, and has a large output. a's feed has taken the room that b's output needs
 is sent no faster than its rate, and both finish, so they do fit. It needs `unshare`, and mounts small file systems of its own.
 
 coordinator/runs/feed_limits.cpp keeps room only for the outputs and checkpoints of the feed's own run. The share of 589 only slows the approach to that limit."""
+# Bug: 750
 # Cases: paced
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, RATE = 4096, 200000, 4000

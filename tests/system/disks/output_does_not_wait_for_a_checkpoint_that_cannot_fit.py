@@ -6,10 +6,11 @@ checkpoint, with that room unused. Without `--retain` (`no-retain`), or with lar
 
 feed_limits (coordinator/runs/feed_limits.cpp) holds an output at each checkpoint until that is on disk, for as long as its members are short_of_disk. Each failed try to write the
 checkpoint makes them so again, and nothing can be trimmed to make room."""
+# Bug: 811
 # Cases: no-retain
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, size = 6000, "400m" if "roomy" in sys.argv else "24m"

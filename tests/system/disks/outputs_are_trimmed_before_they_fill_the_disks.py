@@ -3,9 +3,10 @@
 
 747 again, with two outputs, and a graph that has read next to nothing when its feed is held back. One file's worth of room was kept, and the outputs share it. So no log
 has a whole file of old rounds, and a trim frees nothing. It needs `unshare`, and mounts small file systems of its own."""
+# Bug: 964
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N = 4096, 100000

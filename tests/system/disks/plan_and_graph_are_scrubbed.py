@@ -9,8 +9,9 @@ disks have it whole. With the argument `restart`, the two agents are restarted a
 
 Cause: agent/folder/plan_files.cpp (has_read) and cluster/run_graphs.cpp (load) read these files once, when the run is opened, and
 report them as saved from then on. The latest run is never closed, nor is a run that is under way."""
+# Bug: 528
 # Cases: graph
-from recovery_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F)

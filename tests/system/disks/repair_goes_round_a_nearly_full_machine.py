@@ -7,10 +7,11 @@ never clean. With `roomy` both have 900 MiB. It needs `unshare`, and mounts smal
 
 Since the fix of 584, Repairer::step (log/repairer.cpp) rests while under 64 MiB are free. So that disk never fills, is never short_of_disk, and
 Ensembles::pick_helper goes on counting it as able."""
+# Bug: 749
 # Cases: lost, roomy
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 with Lab() as c:

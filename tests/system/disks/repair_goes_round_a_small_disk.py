@@ -6,10 +6,11 @@ It never fetches it, and is never replaced, though the copy is small and a fifth
 With `lost` the holder is lost and forgotten instead. With `roomy` the fourth has 200 MiB free, and all ends at once. It needs `unshare`, and mounts small file systems of its own.
 
 Since the fix of 584, Repairer::step (log/repairer.cpp) rests while a trimmed log's disk has under 64 MiB free. No write fails, so Survey still counts the machine as fetching."""
+# Bug: 704
 # Cases: lost
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 case = (sys.argv[1:] or [""])[0]

@@ -6,10 +6,11 @@ make whole copies of the coded input that is waiting, which takes all the room t
 the copies are never finished. With `one` a single machine fails, and the run finishes. It needs `unshare`, and mounts small file systems of its own.
 
 coordinator/runs/feed_limits.cpp counts only the tail's shards, and repair (coordinator/logs/segment_steering.cpp) obeys no limit."""
+# Bug: 584
 # Cases: one
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 200000, sys.argv[1:]

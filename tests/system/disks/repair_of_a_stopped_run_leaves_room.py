@@ -6,10 +6,11 @@ waiting, until their disks have nothing left. `submit` then never returns, and n
 It needs `unshare`, and mounts small file systems of its own.
 
 Repairer::step (log/repairer.cpp) keeps no room in a run that has ended, though such a run may be resumed, and other runs share its disks."""
+# Bug: 814
 # Cases: no-stop
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 200000, sys.argv[1:]

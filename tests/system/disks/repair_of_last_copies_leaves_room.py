@@ -4,9 +4,10 @@
 584 again: two of five machines have failed, and the others make whole copies of the coded input that is waiting. Then a third is silent for a moment, so those become last
 copies, whose repair took every byte. The output had no room, nothing more was trimmed, and so the copies were never finished either.
 It needs `unshare`, and mounts small file systems of its own."""
+# Bug: 966
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N = 4096, 200000

@@ -6,10 +6,11 @@ second: the agents hold the other 15 MiB themselves, and refuse every write to a
 It needs `unshare`, and mounts small file systems of its own.
 
 Reserve::leave_to (linux/disk/reserve.cpp) refused the logs until two more checkpoints were set aside, whether or not a checkpoint could free anything."""
+# Bug: 905
 # Cases: no-retain
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, FREE = 3000, 120 if "roomy" in sys.argv else 24

@@ -6,10 +6,11 @@ alert says. `submit` hangs, nothing is trimmed, and the run never moves again. W
 It needs `unshare`, and mounts small file systems of its own.
 
 coordinator/runs/feed_limits.cpp keeps room for outputs and checkpoints only in a run that already has `--retain`."""
+# Bug: 585
 # Cases: from-the-start
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 150000, sys.argv[1:]

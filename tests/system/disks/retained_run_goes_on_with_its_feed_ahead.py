@@ -5,9 +5,10 @@ A recording of 600 MB is given to `feed`, on three disks of 400 MB, with `--reta
 schedule, so it fills the disks with rounds that the graph has yet to read. Now no output and no checkpoint can be saved, so the graph cannot
 read them, so they cannot be trimmed. That is for good: only new machines or `delete` end it. Live antennas do the same while one quiet
 feed stops the graph. It needs `unshare`, and mounts small file systems of its own."""
+# Bug: 197
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N = 4096, 150000

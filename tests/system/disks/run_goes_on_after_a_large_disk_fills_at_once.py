@@ -6,10 +6,11 @@ is saved, nothing is trimmed, and the run stands for good on 170 MiB of input th
 It needs `unshare` and 4 GB of memory, and mounts small file systems of its own.
 
 Reserve::want (linux/disk/reserve.cpp) asks for nothing while 1 GiB is free, and what it asks for is taken only by the next write to a log, which may come when the disk is full."""
+# Bug: 906
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, FIRST, UNWATCHED, N = 4096, 1000, 45000, 90000

@@ -6,11 +6,12 @@ and rewinds the run each time. At that pace the copy needs hours. With `all` eac
 and `read` and `status` hang. With `together` as many records are damaged side by side, and all is mended at once.
 
 RoundSet::remove copies every run, so RoundSet::missing is quadratic (core/round_set.cpp). Repairer::step calls it for each gap, and the coordinator in each step."""
+# Bug: 710
 # Cases: all
 # Cores: 32
 import mmap, sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case = 300000, (sys.argv[1:] or [""])[0]
 with Lab() as c:

@@ -6,10 +6,11 @@ no log is ever written again. With the argument `larger` each state is 2.1 MiB, 
 
 Cause: CheckpointStore::write (checkpoint/checkpoint_store.cpp) let any file of up to 2 MiB take the last room and borrow what is set aside, however many there are, and
 whether or not the run can trim anything. The logs wait until that room is whole again."""
+# Bug: 910
 # Cases: larger
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, FREE, PAGES = 1000, 7, 540 if "larger" in sys.argv else 480

@@ -6,10 +6,11 @@ for the checkpoint that would let it go. Since 900 that needs a third disk, but 
 With `all-full` all five disks fill, and it goes on. It needs `unshare`, and mounts small file systems of its own.
 
 CutKeeper::order (coordinator/checkpoints/cut_keeper.cpp) follows the chain of buddies. The two machines with room are each other's, so it goes round those two."""
+# Bug: 943
 # Cases: all-full
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, FIRST, UNWATCHED, N = 4096, 1000, 45000, 70000

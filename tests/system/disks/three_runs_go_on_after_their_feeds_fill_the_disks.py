@@ -5,10 +5,11 @@
 no run moves again when etcd is back. With `no-fault` all go on. It needs `unshare`, and mounts small file systems of its own.
 
 coordinator/runs/feed_limits.cpp works out each run's limit as if it were alone."""
+# Bug: 589
 # Cases: no-fault
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 60000, sys.argv[1:]; names = ["a", "b", "c"]
 with Lab() as c:

@@ -4,10 +4,11 @@ A graph that `check` accepts aborts the coordinator's agent, then the agent that
 other run down too, and the run can be neither stopped nor deleted. It needs about 350,000 links with a delay of 256 or more. The observatory's graph for both polarisations, `correlator --inputs 512
 --polarisations 2 --machines 600`, has 525,952 with a delay of 2048. The graph here has as many, with thin frames to spare the host.
 This holds if the graph is accepted, no agent dies, and the cluster takes orders after the run has been stopped."""
+# Bug: 160
 # Cores: 4
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 SIDE, LINKS = 6, 526_000
 with Lab() as c:

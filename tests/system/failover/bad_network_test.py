@@ -1,7 +1,7 @@
 """Cuts between some machines only, lost packets and resets, made with nftables."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class BadNetwork(Scenario):

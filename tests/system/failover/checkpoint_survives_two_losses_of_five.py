@@ -7,10 +7,11 @@ so the run never computes again, and the acknowledged input that it had not yet 
 With `full` the three stay up, and other files have filled their disks; with `two-full` only two are full. It needs `unshare`, and mounts small file systems of its own.
 
 Nothing is fed while only two are up, so this is not bug 760. copies_wanted and CutKeeper::update (coordinator/checkpoints/cut_keeper.cpp) take two disks for enough whenever only two machines take work, or have room."""
+# Bug: 900
 # Cases: three-up, full, two-full
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, FIRST, SECOND, KEPT = 24000, 2000, 20000, 500

@@ -5,9 +5,10 @@ A node with a large state forks a copy of itself to save each checkpoint. One su
 So --retain trims nothing any more, until the disks are full, and the next failure replays everything since. Status is clean.
 
 The copy's time limit is an alarm (linux/host/node_main.cpp), which a stopped process never gets, and reap_copies and Supervisor::replace_frozen do not look for one."""
+# Bug: 701
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def children(pid):
     with contextlib.suppress(OSError): return [int(each) for each in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]

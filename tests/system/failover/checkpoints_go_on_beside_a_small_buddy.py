@@ -6,10 +6,11 @@ asked of the small machine for ever, so no checkpoint is ever held. --retain tri
 With `enough` the limit is larger, and the run is trimmed.
 
 buddies_of (coordinator/checkpoints/cut_keeper.cpp) always names the next machine, and BundleReceiver's "a bundle too large for this machine" is no shortage: the request is just made again."""
+# Bug: 706
 # Cores: 4
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 limit = (2048 if sys.argv[1:] == ["enough"] else 120) << 20
 with Lab() as c:

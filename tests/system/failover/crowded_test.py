@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from support import Cluster, Graph, Observation, eventually, frozen_unnoticed, longest_gap, named
+from support.agents import Cluster, Graph, Observation, eventually, frozen_unnoticed, longest_gap, named
 
 CORES = sorted(os.sched_getaffinity(0))
 
@@ -58,7 +58,7 @@ class CrowdedTest(unittest.TestCase):
             self.assertGreaterEqual(run.finish().status["rewinds"], 1)
 
     def test_a_frozen_node_does_not_keep_the_only_core_from_another_part_of_the_graph(self):
-        """A closer bound on how soon it lets go is a matter for simulated time: see tests/agent/frozen_node_test.cpp."""
+        """A closer bound on how soon it lets go is a matter for simulated time: see tests/unit/agent/cell/frozen_node_test.cpp."""
         os.sched_setaffinity(0, CORES[-1:])
         draw = random.Random(2)
         graph = Graph('name = "two"\n' + uneven_tree(draw, "a", 12) + uneven_tree(draw, "b", 12))

@@ -2,7 +2,7 @@
 # Cores: 3
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class DeepGraph(Scenario):

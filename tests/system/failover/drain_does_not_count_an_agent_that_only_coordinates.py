@@ -6,10 +6,11 @@ Two machines and one such agent. `drain m1` should be refused, with "add one fir
 and m1 stays marked as drained.
 
 set_standing (coordinator/runs/maintenance.cpp) counts the others without looking at their cores."""
+# Bug: 745
 # Cases: plain
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(2); agents = 2

@@ -7,7 +7,7 @@ import time
 import unittest
 from pathlib import Path
 
-from support import CHAIN, Case, attempt, build_plugin, eventually, named, tidelock
+from support.cli import CHAIN, Case, attempt, build_plugin, eventually, named, tidelock
 
 # Only `last` has an output, so that what `suspect` writes is seen by another machine's node first.
 GRAPH = """

@@ -4,9 +4,10 @@ disks that answer and have room".
 
 Three machines share a sound network of 150 Mbit/s, which carries such a frame to both other members of its log in about 7 s. With no fault,
 not one round is ever saved, while the network is busy all the time. It needs `unshare` and `tc`, and makes a network of its own."""
+# Bug: 193
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_NETWORK"): os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], os.environ | {"OWN_NETWORK": "1"})
 def sh(command): need(sp.run(command, shell=True, env=os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}).returncode == 0, command)

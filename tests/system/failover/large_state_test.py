@@ -3,7 +3,7 @@ import os
 import signal
 import unittest
 
-from support import CHAIN, Case, named, tidelock
+from support.cli import CHAIN, Case, named, tidelock
 
 PAGES = 12_000
 

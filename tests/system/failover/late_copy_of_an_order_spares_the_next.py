@@ -9,10 +9,11 @@ The agents are reached through a proxy. It delays what the command sends on one 
 
 Cause: the coordinator cannot tell an order that has been carried out and overtaken from a new one. RequestHandler::apply_submit and submit() (coordinator/runs/run_requests.cpp) know only the id of
 the first submission and of the last; a stop, an unpin and a change of standing have no id at all."""
+# Bug: 764
 # Cases: stop
 import select, sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 victim, held, release, starting = [], [], threading.Event(), threading.Lock()
 

@@ -6,10 +6,11 @@ When one more machine then fails, the feed and the graph stand still, though two
 With the argument `other`, the machine that is cut off from etcd is not the coordinator, and all goes on: an agent needs no etcd while it hears the coordinator.
 
 Cause: an agent learns of a new coordinator only from etcd or from the coordinator that it follows (agent/session/coordinator_session.cpp), and the new one dials nobody."""
+# Bug: 766
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(0); c.machines = ["m0", "m1", "m2"]

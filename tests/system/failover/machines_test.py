@@ -1,7 +1,7 @@
 """Killed, frozen and lost machines, under real clients."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Machines(Scenario):

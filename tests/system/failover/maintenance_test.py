@@ -3,7 +3,7 @@
 import shutil
 import unittest
 
-from support import Cluster, Observation, Reader, attempt, eventually, small_graph
+from support.agents import Cluster, Observation, Reader, attempt, eventually, small_graph
 
 RATE = 500
 ENDLESS = 10**9

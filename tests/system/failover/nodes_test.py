@@ -1,7 +1,7 @@
 """Killed and frozen nodes, under real clients."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Nodes(Scenario):

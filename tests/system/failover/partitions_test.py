@@ -1,7 +1,7 @@
 """Partitions, made with network namespaces and nftables."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Partitions(Scenario):

@@ -1,7 +1,7 @@
 """Power cuts that drop unsynced writes, and a disk whose syncs fail."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Power(Scenario):

@@ -3,9 +3,10 @@
 
 A machine's links take 60% of its free memory, so the graph starts and runs. One node on another machine is killed. The run never goes on:
 it rewinds once a second for ever, and status says that the machine lacks memory. All that it lacks is held by the run's own nodes."""
+# Bug: 194
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 SPARE = 1000 << 20
 def held(group):

@@ -6,10 +6,11 @@ A sound, deterministic stage takes 8 s in each of rounds 1000 and 1001, as at th
 all the run never passes them, never fails, and rewinds for ever.
 
 With `moved`, the node's agent is also restarted after each hang, so the patience that it has earned must outlast its agent."""
+# Bug: 192
 # Cases: moved
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     (c.root / "p.cpp").write_text('''#include <tidelock/stage.hpp>

@@ -4,9 +4,10 @@ is not waited for.
 
 One machine of four runs short of something that a node needs, and stays so. Its node is killed. The run then rewinds once a second for ever, and saves
 nothing, though three idle machines could take the node. It goes on only if somebody drains the machine."""
+# Bug: 128
 import sys, resource
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 7 }').replace('to = "sum"\n', 'to = "sum"\nframe = 1048576\nbound = 256\n').replace("rate = 2000", "rate = 20"))

@@ -7,10 +7,11 @@ three times within a moment, and the whole run fails for good, though either oth
 With `snapshot` the stage is `mix`, nothing restarts, and it is the runtime's own memfd_create for a snapshot that gets ENOMEM on that machine.
 
 node_main (linux/host/node_main.cpp) reports every exception as a crash of the stage: std::bad_alloc too, and the runtime's own failure to make shared memory."""
+# Bug: 703
 # Cases: snapshot
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstring>

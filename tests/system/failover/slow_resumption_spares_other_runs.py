@@ -4,9 +4,10 @@
 A run that has got to round R is resumed at a rate below R / 2.3e9. After a 12-hour night that is `--rate 0.3`; here R is small, so the rate
 is too. From then on no agent can hear any coordinator, so every other run of the cluster rewinds every 3 s and never gets a checkpoint.
 Status shows no problem, and neither `stop` nor a restart of the agents helps."""
+# Bug: 191
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--synthetic", 1, "--rate", "max", "--rounds", 300000).returncode == 0, "submit")

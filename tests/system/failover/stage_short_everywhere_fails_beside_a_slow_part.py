@@ -5,10 +5,11 @@
 until the other part has got that far too, which here would take ten minutes. With `quiet` the other part is not fed, and the run fails.
 
 Shortages::update (coordinator/nodes/shortages.cpp) forgets the machines whenever the hindmost cut changes, but that need not be the cut of the node that is short."""
+# Bug: 938
 # Cases: quiet
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstring>

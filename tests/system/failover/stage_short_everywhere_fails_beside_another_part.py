@@ -5,9 +5,10 @@
 With `one-part` it fails.
 
 Shortages::update (coordinator/nodes/shortages.cpp) forgets the machines whenever plan.cuts changes, and the other part's cut does so at almost every rewind."""
+# Bug: 816
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstring>

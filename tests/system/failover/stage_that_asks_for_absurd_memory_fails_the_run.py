@@ -5,9 +5,10 @@ A stage with a bug asks for an exabyte in round 3,000, and so throws std::bad_al
 status blames one sound machine after another, and `tidelock run --rounds 5000` never exits.
 
 is_shortage (linux/host/node_main.cpp) takes every bad_alloc for the machine's, and Shortages::update starts afresh once every machine has been shunned for the same round."""
+# Bug: 813
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstring>

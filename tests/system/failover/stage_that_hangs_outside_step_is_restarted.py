@@ -3,10 +3,11 @@
 
 Each is half right. A stage that sticks once in step() is restarted (argument `step`, which holds). One that sticks once in state(), at a checkpoint, or
 while it is being made after a rewind, stops the whole run for ever. `problems` stays empty; only `held_back_by` names the node. A restart would cure it."""
+# Bug: 127
 # Cases: step
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstring>

@@ -1,7 +1,7 @@
 """A spare machine with a slow network is left out, as `check` says beforehand, until it is needed."""
 import unittest
 
-from support import Cluster, eventually, tidelock
+from support.agents import Cluster, eventually, tidelock
 
 MBIT = [1000, 1000, 1000, 300, 1000, 1000, 1000, 1000, 1000, 1000, 1000]
 GRAPH = """

@@ -1,7 +1,7 @@
 """Overlapping faults of every kind."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Storm(Scenario):

@@ -9,10 +9,11 @@ Cause: each log dials a connection of its own to each member, all in one turn, a
 (linux/network/listener.cpp:8-12), which is less than a turn of the dialler's loop now takes. Reports and pings share that listener and that loop.
 
 Nor may it keep rewinding. Until the first plan has come, the agents do not know how much work it is, so they may guess wrong once."""
+# Bug: 198
 # Cores: 8
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text('name = "g"\nrate = 5\n[defaults]\nframe = 4\n[[node]]\nname = "a"\nstage = "noise"\nparams = { seed = 1 }\n' +

@@ -3,7 +3,7 @@ import os
 import signal
 import unittest
 
-from support import Case, build_plugin, named, tidelock
+from support.cli import Case, build_plugin, named, tidelock
 
 GRAPH = """
 name = "threads"

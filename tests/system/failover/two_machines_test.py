@@ -1,7 +1,7 @@
 """The least cluster."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class TwoMachines(Scenario):

@@ -1,7 +1,7 @@
 """An output whose two machines are gone."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class AbsentOutput(Scenario):

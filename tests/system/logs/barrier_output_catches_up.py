@@ -5,9 +5,10 @@ Five machines, and barrier pacing. The feed has sent all that it has, and all ou
 but the output is "catching up" until more input comes, so status is never clean and `read` exits 1. With `elastic` it ends at once.
 
 ceilings_from_input (coordinator/logs/catch_up.cpp) puts the ceiling where the graph would rest if nodes could run ahead by their delays. Under a barrier they cannot."""
+# Bug: 711
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, pacing = 1000, (sys.argv[1:] or ["barrier"])[0]
 with Lab() as c:

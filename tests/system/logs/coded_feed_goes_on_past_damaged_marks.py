@@ -3,10 +3,11 @@
 
 The power fails while a coded feed's last batch, which was never acknowledged, is on its head and one other member. The head stays off, and that member's file of marks is damaged.
 The feed waits for the head. With `sound` the file is not damaged, and the feed goes on."""
+# Bug: 860
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 1000; data = os.urandom(2 * N * F)
 with Lab() as c:

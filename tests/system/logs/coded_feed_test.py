@@ -4,8 +4,8 @@ import signal
 import subprocess
 import unittest
 
-from nights import FRAME, Nights
-from support import eventually, named
+from support.nights import FRAME, Nights
+from support.agents import eventually, named
 
 
 class CodedFeed(Nights):

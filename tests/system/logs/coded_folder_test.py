@@ -9,7 +9,7 @@ import shutil
 import signal
 import unittest
 
-from support import CHAIN, Case, Run, attempt, tidelock
+from support.cli import CHAIN, Case, Run, attempt, tidelock
 
 ROUNDS, FRAME = 3000, 1000  # Three shards do not divide it.
 GRAPH = CHAIN.replace("frame = 64", f"frame = {FRAME}, delay = 1")

@@ -5,10 +5,11 @@ One round of an ended run's feed has decayed on all three disks, and status says
 is copied, yet `drain` says "still needed" for ever. The only way out is to delete the run, with its 5,999 sound rounds. With `sound` nothing decays, and it ends at once.
 
 A segment with a lost round is never Survey::is_full, so is_needless (coordinator/logs/segment_steering.cpp) never strikes the drained holder off, and the run relies on it."""
+# Bug: 752
 # Cases: sound
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rate", "max", "--rounds", 6000).returncode == 0, "submit"); feed(c, os.urandom(6000 * F), 0)

@@ -3,9 +3,10 @@
 
 One round of a feed has decayed on its three disks. A machine that joined later, and has only later rounds, is drained while others are off, so that it has to wait.
 After 12 s `drain` exits 1, and says that the machine cannot be released since it keeps a damaged copy. It has none, and is released once the others are back."""
+# Bug: 858
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def machine(name): return next((m for m in (c.status() or {}).get("machines", []) if m["name"] == name), {})
 def first_files(m): return [f for f in log_files(c.root / m) if int(f.name.split("-")[2].split(".")[0]) <= 100 and f.stat().st_size > 0]

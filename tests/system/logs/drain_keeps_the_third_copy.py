@@ -5,10 +5,11 @@ Three of six machines are off, so a feed is acknowledged on three whole copies. 
 another, and `drain` says that it can be switched off. The other two disks are then lost, and the input with them, though the drained machine is still up. With `undrained` it is kept.
 
 Survey (coordinator/facts/survey.cpp) calls a segment full with as many copies as there are machines that take work, down to two, and that is all that a release and a drain wait for."""
+# Bug: 904
 # Cases: undrained
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 500; data = os.urandom(N * F)
 with Lab() as c:

@@ -4,10 +4,11 @@
 A feed's head and its standby are drained, and the other machines' receivers take a while to get warm (here they get no packets for 20 s). The head rightly waits.
 But meanwhile its log opens epoch after epoch, each with a segment in the plan for good, and a file on each member: coordinator/logs/ensembles.cpp wants a successor
 while any member is leaving, and the successor has the same head. With `no-drain` there is none."""
+# Bug: 307
 # Cases: no-drain
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby=True)

@@ -4,9 +4,10 @@
 
 While 32 runs are under way, one that has ended is never opened. `read` hangs with no message, and the copy that a replaced disk had is never made again,
 so disks that fail one at a time, however far apart, lose its input. docs/promises.md says that a reader "waits its turn", but no turn comes."""
+# Bug: 125
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 1000; data = os.urandom(N * F); LIVE = int(sys.argv[1]) if sys.argv[1:] else 32
 with Lab() as c:

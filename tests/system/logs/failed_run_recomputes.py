@@ -5,9 +5,10 @@ A stage crashes in round 3000, so the run fails, with nearly 3000 rounds saved. 
 without fault. Yet it is never computed again: status calls it lost, and `read` stops there. With `stopped` the run is stopped before the crash, and the round comes back.
 
 Recomputation::steer (coordinator/nodes/recomputation.cpp) sets can_rewind to false for any run that has failed, wherever and why ever it failed."""
+# Bug: 700
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstdlib>

@@ -6,10 +6,11 @@ A stage crashes in round 5,000, so the run fails, with some 4,990 rounds saved. 
 sound up to 5,000, but the round is never made again: `read` and `export` exit 1 for good. With `done` the run ended at round 4,000 instead, and the round comes back.
 
 Recomputation::steer (coordinator/nodes/recomputation.cpp) makes nothing again for a run that has failed, however early the rounds are."""
+# Bug: 751
 # Cases: done
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = """#include <tidelock/stage.hpp>
 #include <cstdlib>

@@ -5,9 +5,10 @@
 is then damaged in every copy. It is never computed again, though nothing that it depends on is at fault. With `stopped` the run is stopped before the crash, and it comes back.
 
 The replay takes every node up to one owed_end (Plan::last_round), so the faulty one crashes again first, and Recomputation::note_failed_replay gives up all outputs."""
+# Bug: 810
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstdlib>

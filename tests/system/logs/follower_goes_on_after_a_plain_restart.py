@@ -4,9 +4,10 @@
 Steps: of two feeds, `dish` has 1000 rounds and `other` 500. `read dish --feed --follow` has given all 1000. `run` is killed and started again.
 Nothing is restored or lost, yet the follower exits 1: "now has another version of run g, which lacks the input of rounds ... up to 1000".
 With the argument `level`, both feeds have 1000 rounds, and it goes on."""
+# Bug: 311
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH + '[[node]]\nname = "other"\nstage = "input"\n[[link]]\nfrom = "other"\nto = "sum"\n')

@@ -3,10 +3,11 @@
 
 One of five machines is down, so a feed has four whole copies. The power fails, and one of the four stays off. Three machines are up with all of the input,
 and the feed takes no more."""
+# Bug: 793
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(5); need(c("submit", c.graph, "--machines", 5).returncode == 0, "submit"); need(until(c.healthy, 60), "not healthy"); c.kill("m4")

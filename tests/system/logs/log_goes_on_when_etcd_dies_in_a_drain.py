@@ -3,9 +3,10 @@
 
 A machine that has no nodes, and is only a log's third member, is drained. etcd stops answering just after the drain's first writes. No machine has
 failed, and yet nothing is saved until etcd is back. The same window opens by itself whenever a head follows its node or is drawn to a sender."""
+# Bug: 130
 import sys, base64, re
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 class Gate:
     """Passes requests on to etcd. Once `writes` more writes of the cluster's record have gone through, it holds every later request."""

@@ -1,7 +1,7 @@
 """Rounds of which every copy is damaged."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class LostRounds(Scenario):

@@ -3,8 +3,8 @@
 import subprocess
 import unittest
 
-from nights import FRAME, Nights
-from support import eventually
+from support.nights import FRAME, Nights
+from support.agents import eventually
 
 
 class Mending(Nights):

@@ -4,9 +4,10 @@ And `problems` is empty only when every saved round has its full redundancy.
 
 Seven machines, of which m5 and m6 advertise the same host: a cloned host name, a copied /etc/tidelock, or docker0's address from the
 `hostname -I` line in docs/deploy.md. Nothing refuses that, and status is clean. A feed is acknowledged, and then two disks are lost."""
+# Bug: 190
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 B, N = 4096, 20000; data = os.urandom(N * B)
 with Lab() as c:

@@ -3,9 +3,10 @@
 machines are back". The brief: "Other data may be recomputed, so carry on without it instead of waiting."
 Of five machines, two that hold such an output are replaced, as README.md allows. All are back at once, and the output is computed again far past
 anything that it can have saved. But for the rest of the run every plain `read` and `export` exits 1, and status is never clean. Only `seal` ends that."""
+# Bug: 103
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 1 }'))

@@ -5,10 +5,11 @@ A run has ended, with 500 rounds saved. etcd reaches its quota, so it can be rea
 and have every round. `read` waits for ever, and says nothing. Before the fix of 742 it gave all rounds at once. With `room`, etcd is not full, and it holds.
 
 Cause: CopyCheck takes every machine for down until a coordinator answers or pulses, and none can take over while etcd cannot be written."""
+# Bug: 852
 # Cases: room
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); data = os.urandom(500 * F)

@@ -5,9 +5,10 @@ Every copy of an output has scattered damage, in other records, and the disks ar
 two for every 16 rounds. On a busy host that was too slow for the case `all` of 710.
 
 Fetcher::ask_next (log/fetcher.cpp) hangs up on a source as soon as that lacks one round."""
+# Bug: 972
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 SHIM = r'''#include <stdlib.h>
 #include <sys/uio.h>

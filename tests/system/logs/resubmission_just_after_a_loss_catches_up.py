@@ -5,9 +5,10 @@
 rate. The output is computed again far past anything that it can have saved, but status is never clean, and a plain `read` exits 1. With `same-rate` all is well.
 
 The submission drops the old schedule before the tail has been abandoned, so ceiling_from_schedule (coordinator/logs/catch_up.cpp) never bounds it. Nor does ceiling_from_barrier."""
+# Bug: 815
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 1 }'))

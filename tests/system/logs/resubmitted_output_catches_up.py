@@ -6,10 +6,11 @@ are replaced. The output is computed again far past anything that it can have sa
 is never clean. With `once` it is not submitted again, and all is well.
 
 ceiling_from_schedule (coordinator/logs/catch_up.cpp) gives no ceiling for a tail that was opened before the latest submission, though that left the schedule as it was."""
+# Bug: 744
 # Cases: once, other-rate
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 1 }'))

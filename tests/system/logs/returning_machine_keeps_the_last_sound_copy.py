@@ -4,10 +4,11 @@
 A holder of a feed is away, and its copy is rebuilt on a spare machine. One round then rots on the present holders, and nobody has read it yet.
 The former holder returns with that round sound. It is told at once to delete its copy, and a few seconds later the scrub finds the damage.
 With `drain` as its argument the same happens on three machines, where only two copies need be bad: the drained machine deletes the third."""
+# Bug: 120
 # Cases: drain
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 DRAIN = sys.argv[1:] == ["drain"]
 FRAME, N, BAD = 4096, 30000, 22000; data = os.urandom(N * FRAME)

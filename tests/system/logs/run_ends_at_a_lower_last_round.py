@@ -5,9 +5,10 @@ A run is done with 4000 rounds. Its output is erased on every machine while they
 `running` for ever: status says that the rest is being computed again, and `read` hangs there. With `same` it is given --rounds 4000, and all comes back.
 
 Plan::last_round (cluster/plan.hpp) ends a running run's nodes at options.rounds, while RunSteering::finished waits until nothing is left to compute again."""
+# Bug: 708
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 4000; data = os.urandom(N * F)
 with Lab() as c:

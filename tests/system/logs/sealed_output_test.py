@@ -1,7 +1,7 @@
 """An output that depends on no feed, and has lost both of its machines."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class SealedOutput(Scenario):

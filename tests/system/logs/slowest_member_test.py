@@ -9,8 +9,8 @@ import threading
 import unittest
 from types import SimpleNamespace
 
-from nights import FRAME, Nights
-from support import ROOT, eventually
+from support.nights import FRAME, Nights
+from support.agents import ROOT, eventually
 
 sys.path.append(str(ROOT / "checker"))
 from sabotage import infiltrate  # noqa: E402

@@ -7,7 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from support import PROGRAM
+from support.scenarios import PROGRAM
 
 from disks import flip_bit
 from oracle import Pool, digests, right_digests

@@ -5,11 +5,12 @@
 stopped at once. The output stays closed, not even the rounds that are known to have been saved are computed again, and `read` hangs. With `no-stop` all comes back.
 
 RunSteering::remedy_for (coordinator/runs/run_steering.cpp) takes only a feed or a rate for a ceiling, and not `--rounds`."""
+# Bug: 758
 # Cases: no-stop
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 1 }'))

@@ -6,10 +6,11 @@ bound for a run that is stopped meanwhile.
 and `read` gives nothing. With `no-stop` it comes back.
 
 RunSteering::remedy_for (coordinator/runs/run_steering.cpp) lets a run that has ended catch up only if the output is fed."""
+# Bug: 587
 # Cases: no-stop
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 1 }'))

@@ -2,6 +2,7 @@
 """A machine that returns catches up. The checker's `giants` breaks `repair`, since on a busy host a third copy is made more slowly than the live run writes.
 
 That takes 36 GB in $TMPDIR and minutes of heavy writing, which would upset the tests beside it. So it runs only with TIDELOCK_GIANTS=1, and is otherwise skipped."""
+# Bug: 274
 # Open: by timing
 import os, subprocess, sys
 

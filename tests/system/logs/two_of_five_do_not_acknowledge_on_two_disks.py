@@ -4,9 +4,10 @@
 Three of five are off, and the other two go on as a pair. Both then lose their disks. What they acknowledged is gone, though only two disks were lost.
 
 Code::choose (core/code.hpp) gave a pair whenever only two machines are at hand."""
+# Bug: 760
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 500; data = os.urandom(N * F)
 with Lab() as c:

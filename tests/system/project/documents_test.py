@@ -4,13 +4,13 @@ import re
 import unittest
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[1]
+ROOT = Path(__file__).resolve().parents[3]
 FOLDERS = "bench checker cmake deploy docs examples experiments include journal model python radio sim src stages tests tools web".split()
 FILES = [*ROOT.glob("*.md"), *(path for folder in FOLDERS for path in (ROOT / folder).rglob("*") if path.is_file())]
 DOCUMENTS = [path for path in FILES if path.suffix == ".md"]
 SOURCES = [path for path in FILES if path.suffix in (".cpp", ".hpp", ".py", ".pml")]
 
-# Such as tests/cli/check_test.py, or log/head for the two files of that name in src/.
+# Such as tests/system/cli/check_test.py, or log/head for the two files of that name in src/.
 FIRST_WORDS = [*FOLDERS, *(path.name for path in (ROOT / "src").iterdir())]
 PATH = re.compile(rf"(?<![\w/.$}}-])((?:{'|'.join(FIRST_WORDS)})/[\w/-]*\w(?:\.\w+)?)(?![\w/*{{<-])")
 
@@ -49,7 +49,7 @@ class Documents(unittest.TestCase):
 
     def test_the_journal_lists_every_entry(self):
         index = ROOT / "journal/README.md"
-        self.assertEqual(set(index.parent.glob("*.md")) - {index, *(target for target, _ in links_in(index))}, set())
+        self.assertEqual(set(index.parent.rglob("*.md")) - {index, *(target for target, _ in links_in(index))}, set())
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from support import Scenario
+from support.scenarios import Scenario
 
 import judge
 from history import History, load_digests

@@ -5,7 +5,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "sim"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "sim"))
 from plant_bugs import BUGS, misfits  # noqa: E402
 
 

@@ -7,10 +7,11 @@ After `recover` the feed and the output stay closed, "since the disks of boss0 a
 With the argument `one`, only one of them is lost, and the run goes on. With `new-folders` both come back empty.
 
 Cause: ClusterRecord::disks_missing_since and give_up_disk (cluster/cluster_map.cpp) and RunReports::unheard count machines with no cores. awaits_lone_disk leaves them out."""
+# Bug: 761
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); bosses = ["boss0", "boss1"]

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/runs.md: `recover` "is also the remedy if only some of etcd's keys have been deleted or changed", and one absent machine "does not hold
 the runs up". If the key is /tidelock/cluster and a machine is away, `recover` makes every agent exit, and they exit again whenever they are started."""
+# Bug: 172
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 N = 500; data = os.urandom(N * F); names = [f"night{i}" for i in range(8)]
 with Lab() as c:

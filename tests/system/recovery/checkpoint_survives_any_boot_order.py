@@ -4,9 +4,10 @@ snapshot, start all the machines, feed nothing, and `recover` with all of them. 
 is up has a checkpoint". Its acknowledged input is never processed, and `read` of rounds that status counts as saved waits for ever.
 A rack with every copy of one node's checkpoint loses power, and just misses a trim. The others go on acknowledging. etcd is put back, and the rack boots
 first. It works off the logged input, saves more output and later checkpoints, and deletes the earlier one. Needs etcdctl."""
+# Bug: 106
 import collections, sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 N = 50000; data = os.urandom((N + 1000) * F)
 class Missed(Exception): pass

@@ -7,11 +7,11 @@ With `etcd-intact` only the machine is gone, and the power fails just after a bu
 
 CutKeeper::assess allows a cut only if the output is known to be committed up to it. With etcd's note gone, that is the commit mark of the last records, which is a batch behind.
 RunSteering::remedy_for then sees no cut to replay from, and so never closes the tail, which is the only thing that would raise the count."""
+# Bug: 707
 # Cases: etcd-intact
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
-from recovery_lab import empty_etcd
+from support.lab import *
 
 B, case = 24, sys.argv[1:]; data = os.urandom(100 * B * F)
 with Lab() as c:

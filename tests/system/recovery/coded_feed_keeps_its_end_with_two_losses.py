@@ -6,10 +6,11 @@ another feed. The power fails. One disk comes back old and one empty (`two-old`:
 with half, and other bytes are acknowledged for acknowledged rounds. With `all-boot` the slow machine starts with the others, and nothing is lost.
 
 Hearing::is_vetoed (coordinator/logs/seal.cpp) lets the absent member use up one of the two losses unless the veto is 1."""
+# Bug: 586
 # Cases: two-old, all-boot
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case = 1000, sys.argv[1:]; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -12,11 +12,12 @@ The original disks are put back, and erase all 6,000 rounds, with no message.
 
 has_anything_beyond (cluster/versions.cpp) compares a tombstone's ends only with a tail that is still open, and not with sealed segments. Plan::tombstone
 (cluster/plan.cpp) keeps no end of an output, and none of a tail that was unsealed."""
+# Bug: 740
 # Cases: absent, no-feed, cut-off
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 3000; data = os.urandom(2 * N * F); case = "".join(sys.argv[1:]); fed = case != "no-feed"
 what = ["--feed", "dish"] if fed else ["out"]

@@ -7,10 +7,11 @@ The original disks are put back. They erase all 6,000 rounds at once, with no me
 
 has_anything_beyond (cluster/versions.cpp) asks only whether the deletion had seen the *opening* of each epoch. A tombstone does not keep where the epochs ended, so
 rounds that were added to a known epoch count as seen."""
+# Bug: 582
 # Cases: no-delete
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 3000; data = os.urandom(2 * N * F)
 with Lab() as c:

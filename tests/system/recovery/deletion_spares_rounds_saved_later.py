@@ -6,9 +6,10 @@ the run and save more. When all four meet, `recover` deletes everything, with no
   - `no feed`: with true clocks, for any run without a feed, since only the epochs of feeds are weighed;
   - `fast clock`: for a run with a feed, if the clock of the machine that took the deletion was an hour fast. That loses acknowledged input.
 `true clocks` is the control, and holds. Needs etcdctl and cc."""
+# Bug: 122
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 2000; data = os.urandom(2 * N * F)
 FAST = """int clock_gettime(clockid_t id, struct timespec* t) {

@@ -7,10 +7,11 @@ of the feed. The operator drains it. `drain` says at once that it can be switche
 are acknowledged. With `grow`, two new machines are started instead, to the same effect. With `wait` neither is done, and the promises hold.
 
 ClusterRecord::awaits_lone_disk (cluster/cluster_map.cpp) goes by the standings and the size that the cluster has now, not those under which the disk may have been written."""
+# Bug: 580
 # Cases: grow, wait
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case, wrong = 2000, sys.argv[1:], False; data = os.urandom(2 * N * F)
 with Lab() as c:

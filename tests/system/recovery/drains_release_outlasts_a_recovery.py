@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/deploy.md: "Once `drain` has returned it takes no work, whatever fails, until its agent restarts or you give `--undo`." After etcd has been
 emptied and recovered it does. Input is then acknowledged on a pair of disks, one of which the operator has been told can be switched off."""
+# Bug: 174
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit"); need(c("feed", "dish", input=os.urandom(100 * F)).returncode == 0, "feed")

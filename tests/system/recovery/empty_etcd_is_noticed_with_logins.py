@@ -6,10 +6,11 @@ etcd has logins, as in docs/deploy.md, and then loses its data, and so its users
 "waiting for 3 machines; 0 up" and fails. Nothing in the guides says to make the logins again. With `no-logins` all is as promised.
 
 EtcdGateway::post (linux/etcd/etcd_gateway.cpp) sends nothing unless it has a token, and an etcd without logins gives none."""
+# Bug: 754
 # Cases: no-logins
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(0); need(until(lambda: sp.run(["etcdctl", "--endpoints", c.url, "get", "x"], capture_output=True).returncode == 0), "no etcd")

@@ -1,7 +1,7 @@
 """Losing etcd's leader, and all of etcd, under real clients."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Etcd(Scenario):

@@ -5,7 +5,8 @@ Steps: as in 564, on a cluster from which a fourth machine was retired (`drain`,
 the run ends. The follower says nothing and never ends. With the argument `none` there was no fourth machine, and it exits 1.
 
 Cause: client/cluster_view.cpp, take: it gives up only if ALL machines of the record are up, and a forgotten one stays in the record."""
-from recovery_lab import *
+# Bug: 624
+from support.lab import *
 
 with Lab() as c:
     first = os.urandom(3000 * F)

@@ -6,7 +6,8 @@ prints nothing more, says nothing and does not end. With the argument `control` 
 
 Cause: client/cluster_view.cpp, take: a plan that is older (`is_later`), or no descendant and not fenced by a recovery, is neither adopted
 nor taken to overrule. When etcd and all disks are restored together, no recovery ever comes."""
-from recovery_lab import *
+# Bug: 564
+from support.lab import *
 
 with Lab() as c:
     first = os.urandom(3000 * F)

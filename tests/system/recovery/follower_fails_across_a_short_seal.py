@@ -7,7 +7,8 @@ fed other samples. The follower goes on at round 3032 of the new history, and ex
 samples are fed again, and all is well.
 
 Cause: as in 526. client/cluster_view.cpp, has_all_told, takes any descendant of the client's plan without a look at `told_`."""
-from lab import *
+# Bug: 527
+from support.lab import *
 
 with Lab() as c:
     first = os.urandom(4000 * F)

@@ -9,7 +9,8 @@ same samples are fed again, and all is well.
 Cause: client/cluster_view.cpp, has_all_told: the restored cluster's next plan descends from the one that the client has, since
 no plan changed between the snapshot and the loss, and so it is taken without a look at `told_`. It says that the output's and the
 feed's epochs ended 1000 rounds before what the client was given from them."""
-from recovery_lab import *
+# Bug: 526
+from support.lab import *
 
 with Lab() as c:
     first = os.urandom(3000 * F)

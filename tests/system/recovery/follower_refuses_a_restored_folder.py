@@ -9,7 +9,8 @@ the output of neither history. With the argument `same`, the same samples are fe
 Cause: ClusterReader::open (linux/cluster/cluster_reader.cpp) makes a new ClientSession whenever the folder's cluster stops or
 starts, and keeps only the run's id and the next round. The plan that the client had been told, by which
 ClusterView::has_all_told would notice the other history, goes with the old session."""
-from lab import *
+# Bug: 520
+from support.lab import *
 
 SAME = "same" in sys.argv
 with Lab() as c:

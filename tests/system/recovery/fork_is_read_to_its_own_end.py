@@ -8,10 +8,11 @@ With `member` one of the two holds the output, whose epoch then ends when they g
 
 The output's first epoch is in both histories, and went on in the run's, from input that the fork lacks. The fork gets its files, and rounds_seen (coordinator/logs/evidence.cpp)
 takes them as proof that the fork's own feed had been acknowledged that far. No seal can then show its end."""
+# Bug: 901
 # Cases: member
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 data = os.urandom(4100 * F); control = sys.argv[1:] == ["member"]
 with Lab() as c:

@@ -2,9 +2,10 @@
 """docs/runs.md, of `forget` and `seal --accept-loss` after a recovery: "If the disks come back after all, their rounds are added, and it can go on."
 Not with two feeds, of which one went on while the other was closed. There is only one history, and every disk comes back intact, but the run
 takes no more input for good, and status says to bring back disks that are there."""
+# Bug: 177
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 TWO = GRAPH.replace('stage = "input"', 'stage = "input"\nmachine = "m0"') + '[[node]]\nname = "far"\nstage = "input"\nmachine = "m3"\n[[link]]\nfrom = "far"\nto = "sum"\n'
 with Lab() as c:
@@ -20,5 +21,5 @@ with Lab() as c:
     time.sleep(2); print("seal:", c("seal", "far", "--accept-loss").stdout)
     for m in away: c.start(m)
     proven = until(lambda: (x := c.status()) and x["end_is_proven"], 60); x = c.status()
-    print("up:", [m["name"] for m in x["machines"] if m["up"]], "runs:", runs(c), "problems:", x["problems"])
+    print("up:", [m["name"] for m in x["machines"] if m["up"]], "runs:", run_names(c), "problems:", x["problems"])
     sys.exit(int(not (proven and feed("far", 100))))

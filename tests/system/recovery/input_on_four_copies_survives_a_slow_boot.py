@@ -6,10 +6,11 @@ The feed goes on, while the graph waits for another feed. The power fails. One d
 The feed reopens short, `read` exits 0 with half, and other bytes are acknowledged for acknowledged rounds. With `all-boot` the slow machine starts with the others, and nothing is lost.
 
 Hearing::is_vetoed (coordinator/logs/seal.cpp) keeps the whole allowance only where the veto is 1, and here it is 2."""
+# Bug: 709
 # Cases: two-old
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case = 1000, sys.argv[1:]; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -6,10 +6,11 @@ intact, but is lost before the closed runs have all been checked, which goes fou
 With `at-once`, etcd is lost in the power cut, and `recover` waits.
 
 outlived_etcd (agent/agent.cpp) is set once a process has served under any map, though its disk has caught up only with the runs that have been open since."""
+# Bug: 936
 # Cases: at-once
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, names = 500, [f"r{i}" for i in range(12)]; data = os.urandom(2 * N * F)
 with Lab() as c:

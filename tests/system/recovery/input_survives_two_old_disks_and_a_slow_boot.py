@@ -8,10 +8,11 @@ and the power failed within a second of the acknowledgement. The two old disks a
 acknowledged for acknowledged rounds. With `all-boot` the third machine starts with the others, and nothing is lost.
 
 The seal allows for w - k - absent() old disks (coordinator/logs/seal.cpp), so a machine that is only away uses up one of the two losses."""
+# Bug: 300
 # Cases: etcd-kept, empty, all-boot
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case = 1000, sys.argv[1:]; data = os.urandom(2 * N * F)
 with Lab() as c:

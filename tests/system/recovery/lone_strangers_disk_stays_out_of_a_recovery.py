@@ -4,8 +4,9 @@
 170, when the machine that was tried out alone is there while etcd is empty. `recover` takes its run in, and starts the stranger's graph. With `etcd-kept` it is refused.
 
 PlanFiles::is_stranger_to (agent/folder/plan_files.cpp) refuses it only once the cluster is established, and by then the recovery knows its disk."""
+# Bug: 590
 # Cases: etcd-kept
-from limits_lab import *
+from support.lab import *
 
 with Lab() as test, Lab() as c:
     test.cluster(0); test.agent("spare"); test("submit", test.graph, "--name", "trial", "--synthetic", 1, "--wait", 5)

@@ -1,7 +1,7 @@
 """Sound bytes in the wrong place."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class Mixups(Scenario):

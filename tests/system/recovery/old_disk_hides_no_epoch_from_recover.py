@@ -7,10 +7,11 @@ one of those stays off, the other is back from the snapshot, and etcd is lost. `
 bytes are acknowledged for the rest. With `etcd-kept` the same disks make the feed wait.
 
 "It takes two to hide an epoch" (coordinator/facts/run_reports.cpp, proof.cpp) counts only absent disks, and one of the two may be old."""
+# Bug: 305
 # Cases: etcd-kept
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 2000; data = os.urandom(2 * N * F)
 with Lab() as c:

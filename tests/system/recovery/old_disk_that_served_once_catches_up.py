@@ -8,10 +8,11 @@ bytes are acknowledged for acknowledged rounds. With `five` there are five machi
 
 Agent::report (agent/agent.cpp) sets outlived_etcd if the process has ever served under any map. m1 has, for a moment, under the old etcd. So may_have_heard_an_old_disk
 (coordinator/recovery/recovery.cpp) takes it for a machine that has kept running."""
+# Bug: 935
 # Cases: five, empty-etcd
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case, wrong = 2000, sys.argv[1:], False; data = os.urandom(2 * N * F); count, written = (5, 3) if "five" in case else (3, 2)
 with Lab() as c:

@@ -7,10 +7,11 @@ With `pair`, one is drained, two were down and the run went on with two, so ONE 
 
 ClusterRecord::awaits_lone_disk (cluster/cluster_map.cpp) never waits among five or more, since an epoch is then "on three disks". That allows for one old disk where two
 are promised, and Code::choose gave a pair when only two machines are at hand."""
+# Bug: 581
 # Cases: pair, no-old-disk
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case, wrong = 2000, sys.argv[1:], False; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -1,7 +1,7 @@
 """Machines that come back with an old or an empty disk."""
 import unittest
 
-from support import Scenario
+from support.scenarios import Scenario
 
 
 class OldDisks(Scenario):

@@ -12,11 +12,12 @@ Original disks are put back. Status is clean, and `read` exits 0 with a part of 
 
 take_back_given_up (coordinator/logs/catch_up.cpp) wants two disks at once if the first note lacked a member, and try_emplace never completes that note. follow_catch_up
 makes no note at all for a tail that was recovered."""
+# Bug: 757
 # Cases: survivor, no-etcd, together
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 case = sys.argv[1:]; M = 3 if "survivor" in case or "no-etcd" in case else 5
 with Lab() as c:

@@ -4,10 +4,11 @@ the machines, and `recover` with all of them. After the snapshot the run had bee
 missed that boot first, and the run's source feeds them the same bytes again. The real history becomes a fork, is found to have the same input, and
 is deleted without a word. Its order goes with it: the old --retain is back, and deletes acknowledged input and saved output.
 MODE=stop: the order was `stop`, and the run is running again. Needs etcdctl."""
+# Bug: 175
 # Cases: MODE=stop
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 RETAIN = 90000; stop = os.environ.get("MODE") == "stop"
 acked = lambda c: (x := c.status()) and x["inputs"] and x["inputs"][0]["acked"] or 0
@@ -27,10 +28,10 @@ with Lab() as c:
     until(lambda: c.saved() > end + 2000, 15)
     for m in rest: c.start(m)
     until(lambda: (x := c.status()) and x["needs_recovery"], 20)
-    r = c("recover", "--machines", 6); need(r.returncode == 0, r.stderr); print(r.stdout.decode()); until(lambda: len(runs(c)) == 1 and c.healthy(), 20)
+    r = c("recover", "--machines", 6); need(r.returncode == 0, r.stderr); print(r.stdout.decode()); until(lambda: len(run_names(c)) == 1 and c.healthy(), 20)
     print(c("runs").stdout.decode(), "problems:", c.status()["problems"])
     if stop: sys.exit(int(b"stopped" not in c("runs").stdout))
     until(lambda: c.saved() > RETAIN + 12000 or c.status()["inputs"][0]["first"], 70); time.sleep(1)
-    reads = {name: c("read", "--run", name, "--feed", "dish", "--to", 100, timeout=20) for name in runs(c)}
+    reads = {name: c("read", "--run", name, "--feed", "dish", "--to", 100, timeout=20) for name in run_names(c)}
     for name, r in reads.items(): print(f"run {name}: read of its first rounds: rc={r.returncode} {r.stderr}")
     sys.exit(int(all(r.returncode != 0 for r in reads.values())))

@@ -6,11 +6,12 @@
 are put back. Status is clean, and `read` exits 0 with a part of what all three disks hold. With `no-backup` it gives all.
 
 Only a feed's seal notes whose disks it heard (EpochEnd::heard), and only feeds are asked whether a disk belies it (cluster/versions.cpp)."""
+# Bug: 583
 # Cases: no-backup
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 7 }') + "frame = 4\n")

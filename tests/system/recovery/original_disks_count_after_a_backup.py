@@ -5,9 +5,10 @@ A backup is taken of etcd and every disk. More is acknowledged and saved. The ba
 are thought to be lost, and nothing is fed. Then the original disks are put back, all three intact. Their rounds cannot be read. Status
 says that the disks are old and have no copy of them, and `recover` says that etcd is current. After the seal that status advises, "every copy" is called
 lost, and `read` of the output exits 0 with half of what was saved. An empty etcd and `recover` do not bring the rounds back either."""
+# Bug: 121
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 3000; data = os.urandom(2 * N * F)
 def start_all(c):

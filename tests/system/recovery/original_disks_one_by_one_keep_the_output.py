@@ -6,10 +6,11 @@ added to the run" (docs/promises.md).
 all its rounds back. The output does not: status is clean, and `read` exits 0 with half of what three disks hold. With `at-once` it gives all.
 
 The output's end is settled when the first disks belie the feed's seal, while the output's holders are still the backup's. No disk can belie an output's seal."""
+# Bug: 588
 # Cases: at-once
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 3000; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -8,11 +8,12 @@ So it does with `blank`, in which the backup lacks that machine's disk, and it s
 
 LogSteering::seal (coordinator/logs/log_steering.cpp) notes an output's end only if the seal was proven and heard every member. Here the tail is abandoned, the late disk
 then gives its ceiling (ceiling_from_members, coordinator/logs/catch_up.cpp), and it is forgotten with no entry in epoch_ends."""
+# Bug: 741
 # Cases: blank, together
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 7 }') + "frame = 4\n")

@@ -5,9 +5,10 @@ output with no feed and no last round "lasts until all its machines are back".
 A run with no feed and no last round loses etcd, and is recovered while two of five machines are still booting. They come back with their disks intact. From
 then on every plain `read` of the output fails, status is never clean and `drain` never returns, though no disk is missing.
 A `stop` does not end that. Only `seal --output --accept-loss` does."""
+# Bug: 131
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 7 }'))

@@ -3,9 +3,10 @@
 ended". docs/runs.md, once disks that are gone for good have been forgotten: "The run can then be read to its end, and exported." A run has ended, and
 then three machines of six are lost, with etcd. They had its output; all its input is left. The output is never computed again, and `read` and
 `export` wait for ever. KEEP_ETCD=1 is the control: the same machines are lost, and the output comes back."""
+# Bug: 178
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 N = 2000
 with Lab() as c:

@@ -6,7 +6,8 @@ sealed short. It goes on at round 3032 of the new history, and exits 0. With the
 
 Cause: client/cluster_view.cpp, ends_reach_told, looks only at `told_under_plan_`, which is raised only when etcd shows the client's plan.
 All that was read during an outage of etcd, however long, or in the last two seconds, is never compared with the seal."""
-from lab import *
+# Bug: 560
+from support.lab import *
 
 with Lab() as c:
     first = os.urandom(4000 * F)

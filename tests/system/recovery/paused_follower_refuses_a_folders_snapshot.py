@@ -7,7 +7,8 @@ paused (or blocked on its pipe). The folder is put back to the snapshot, fed oth
 
 Cause: linux/cluster/cluster_reader.cpp, check_history: the live view's plan "may lag", so common_input_told ignores every ordinary seal,
 also the one that ended the client's epoch at round 1000. The view's `told_under_plan_`, which would show it, is thrown away by open()."""
-from lab import *
+# Bug: 561
+from support.lab import *
 
 with Lab() as c:
     first, second = os.urandom(3000 * F), os.urandom(3000 * F)

@@ -7,9 +7,10 @@ Most times the fork is then deleted by itself, pin and all, and status shows no 
 
 Cause: the pin holds the input from its checkpoint "for now" on, which the rest have trimmed, so the version is kept as a fork (cluster/versions.cpp), and
 absorb_orders_of_fork (cluster/reconcile.cpp) left the run none of a fork's pins, even one that lies wholly beyond the fork's end."""
+# Bug: 996
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 CONTROL = "CONTROL" in os.environ
 def dish(): return (x := status(c, "g")) and x["inputs"] and x["inputs"][0] or {"first": 0, "acked": 0}

@@ -3,10 +3,11 @@
 snapshot, start all the machines, feed nothing, and `recover` with all of them. Three machines that missed the pin boot first, go on computing from
 the input that is logged, and trim as --retain says. The recovery takes their trim for the run's, and the pinned input and output are given up.
 Status is clean, and still lists the pin. MODE=retain: instead of the pin, the run was resumed without --retain. Needs etcdctl."""
+# Bug: 171
 # Cases: MODE=retain
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 N = 60000; data = os.urandom(N * F)
 first_kept = lambda c: (x := c.status()) and x["inputs"] and x["inputs"][0]["first"] or 0
@@ -35,7 +36,7 @@ with Lab() as c:
     for m in rest: c.start(m)
     until(lambda: (x := c.status()) and x["needs_recovery"], 20)
     r = c("recover", "--machines", 6); need(r.returncode == 0, r.stderr); print(r.stdout.decode(), end=""); until(c.healthy, 20); time.sleep(3)
-    reads = {name: read(name) for name in runs(c)}
+    reads = {name: read(name) for name in run_names(c)}
     for name, both in reads.items():
         for r in both: print(f"run {name}: read of rounds {a} to {a + 1000}: rc={r.returncode}, {len(r.stdout) // F} rounds, {r.stderr}")
     x = c.status(); print("pins:", x["pins"], "problems:", x["problems"])

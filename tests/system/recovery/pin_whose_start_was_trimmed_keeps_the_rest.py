@@ -6,10 +6,11 @@ end, and goes on beyond all that any machine has. The rest come back. They have 
 that were still to come, and trims them too. With CONTROL=1 the span begins beyond what the rest have trimmed, and the same rounds stay.
 
 Cause: absorb_orders_of_fork (cluster/reconcile.cpp) drops the whole pin if `pin.span.first < first`, rather than keep what is left of it."""
+# Bug: 997
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def dish(): return (x := status(c, "g")) and x["inputs"] and x["inputs"][0] or {"first": 0, "acked": 0}
 with Lab() as c:

@@ -7,10 +7,11 @@ the output gives other bytes for rounds that had been read, and status is clean.
 With `early` it is made a worker while all are still up.
 
 Cause: the fix of 761. ClusterRecord::await_disk and give_up_disk (cluster/cluster_map.cpp) take it that a disk which had no work in the records that were heard has had none since."""
+# Bug: 802
 # Cases: early
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); c.agent("boss", post=[] if "worker" in sys.argv else ["--coordinate-only"])

@@ -4,10 +4,11 @@
 Three machines have a whole graph with no feed, and its output. They and their reader are cut off from etcd and the coordinator, and go on, as P6 promises.
 The others compute the output again, past the ceiling that the schedule gave, and there the run is stopped. A plain `read` there exits 0, though the first
 reader has been given later rounds."""
+# Bug: 792
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from island_lab import *
+from support.lab import *
 
 with Lab() as c:
     there = island(c)

@@ -5,8 +5,9 @@ A power cut takes etcd's data, and no agent is up yet. `read` with no --run exit
 With CONTROL=1 it has --run, waits for the agents, and names `recover`.
 
 Cause: ClientSession::await_observation makes sure only if the cluster `is_established`, which an empty etcd never says."""
+# Bug: 887
 # Open: by timing
-from recovery_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3)

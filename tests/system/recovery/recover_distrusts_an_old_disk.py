@@ -5,10 +5,11 @@ bytes for an acknowledged round are refused (INTERFACE.md). A plain `read` exits
 Three machines. One is down while the other two acknowledge more. After a power cut one of those two stays off, the other is back from a snapshot,
 and etcd is lost. `recover` calls the end proven. `read` then exits 0 with half of the feed, and other bytes are acknowledged for the rest.
 With etcd intact (argument `etcd-kept`), the same disks make the feed wait, which is right."""
+# Bug: 123
 # Cases: etcd-kept
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 3000; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -3,9 +3,10 @@
 
 etcd is lost in a power cut after which one of three machines stays off, so `recover` takes some seconds to report on each run. Meanwhile a run is deleted, as an audit that was under way
 deletes its own when it ends. `recover` has done its work, but exits 2 with "run ... has been deleted", and does not tell which of the other runs cannot go on.  With `kept` nothing is deleted."""
+# Bug: 309
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 names = ["a", "b", "c"]
 with Lab() as c:

@@ -2,10 +2,11 @@
 """checker/promises/PROMISES.md, E6: one absent disk does not hold the runs up.
 
 Five machines lose their power and etcd, and one stays off. After `recover` the feed takes nothing until that one is started or forgotten, since the others may have old disks."""
+# Bug: 712
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(5); need(c("submit", c.graph, "--machines", 5).returncode == 0, "submit"); feed(c, os.urandom(100 * F), 0)

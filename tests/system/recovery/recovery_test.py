@@ -3,8 +3,8 @@
 import time
 import unittest
 
-from nights import FRAME, Nights
-from support import Cluster, attempt, eventually, tidelock
+from support.nights import FRAME, Nights
+from support.agents import Cluster, attempt, eventually, tidelock
 
 
 class Recovery(Nights):

@@ -7,10 +7,11 @@ run had been deleted meanwhile, and comes back under its name, with input that w
 
 note_disks_heard (coordinator/logs/log_steering.cpp) now notes a member that answered with another disk. Its own disk was never heard, so that it has more than the others shows
 nothing, yet belies (cluster/versions.cpp) takes it for proof that those were a backup."""
+# Bug: 812
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, case = 3000, sys.argv[1:]; data = os.urandom(3 * N * F)
 with Lab() as c:

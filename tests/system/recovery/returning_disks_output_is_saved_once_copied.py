@@ -3,10 +3,11 @@
 
 As in 757, a backup of everything is started and stopped, and one original disk comes back. It is that of the output's head, which had written more than any other.
 Status counts those rounds as saved at once, and says that they have only one copy until they have been copied. Here that takes long, since the other disks are slow."""
+# Bug: 861
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 SHIM = r'''#include <stdlib.h>
 int fdatasync(int file) { if (access(getenv("SLOW_WHILE"), F_OK) == 0) sleep(2); return syscall(SYS_fdatasync, file); }'''

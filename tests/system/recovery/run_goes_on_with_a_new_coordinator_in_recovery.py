@@ -3,9 +3,10 @@
 it when you retire it". Two machines are drained and later forgotten; etcd is emptied; every disk of the cluster is there. If the coordinator
 restarts while `recover` is at work, the two count as missing again, and the live run takes no more input, for good: neither `forget` nor a
 second `recover` helps. KILL=0 is the control. Needs etcdctl."""
+# Bug: 173
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 listed = lambda c: {k.split("/")[-1] for k in etcdctl(c, "get", "--prefix", "--keys-only", "/tidelock/index/").stdout.decode().split()}
 ids = lambda c: {p.name for p in (c.root / "m0").glob("runs/*")}

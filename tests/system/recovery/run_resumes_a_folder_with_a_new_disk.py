@@ -7,9 +7,10 @@ so here its agent is paused for 60 ms at a time. With the argument `plain` it is
 
 Cause: `recover` is answered as soon as the phase is normal. A swapped disk that is missing alone is given up only after that, once its machine has reported on the new map
 (Recovery::note_holdings). RequestHandler::apply_submit refuses in between, by awaits_disks, where it should wait."""
+# Bug: 763
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def agent_of(run, name):
     with contextlib.suppress(OSError):

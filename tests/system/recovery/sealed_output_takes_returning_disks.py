@@ -4,10 +4,11 @@ docs/runs.md: "If the disks come back after all, their rounds are added, and it 
 machines, and the operator forgets them and seals what status names as closed. They come back intact, but the saved output stays cut off. With
 --retain it is now shorter than every checkpoint, so it is not computed again either, and the run never computes another round.
 MODE=stop: no --retain, and the operator stops the old run. Its output then stays empty, under a clean status."""
+# Bug: 176
 # Cases: MODE=stop
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 stop = os.environ.get("MODE") == "stop"; N = 6000; data = os.urandom((N + 100) * F)
 with Lab() as c:

@@ -10,8 +10,9 @@ With `named` the commands have --run. They exit 2 at once with "the cluster has 
 Cause: linux/cluster/client_session.cpp. An etcd with no record at all passes for a cluster in its normal phase with no runs. In `ask`,
 the status that is then fetched for a `stop` says that the cluster is suspended, but its phase is not looked at. `await_choice` refuses a
 name on etcd's word alone."""
+# Bug: 821
 # Cases: named
-from recovery_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3)

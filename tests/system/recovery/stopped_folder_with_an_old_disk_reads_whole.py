@@ -3,9 +3,10 @@
 
 Two machines. One folder is put back to a snapshot from just before the last frames were acknowledged. `read --dir` on the stopped cluster leaves
 those frames out, says nothing and exits 0. The other folder has them, and starting the cluster gives them all."""
+# Bug: 124
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, MORE = 3000, 200; data = os.urandom((N + MORE) * F)
 with Lab() as c:

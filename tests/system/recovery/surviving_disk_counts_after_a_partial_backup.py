@@ -8,10 +8,11 @@ disk. The feed reopens at 3,000. Later m2's original disk turns up, with all 6,0
 
 note_disks_heard (coordinator/logs/log_steering.cpp) notes only the members that answered with their own disk, and belies (cluster/versions.cpp) listens only to those. So the
 one disk that was never asked is the one that is not believed."""
+# Bug: 748
 # Cases: whole
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 3000; data = os.urandom(2 * N * F)
 with Lab() as c:

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/runs.md: when etcd is lost "you see `etcd is empty, or older than the disks`, from any command". `unpin` instead says that the run has no such pin,
 with exit code 2. After `recover` the pin is there, so a script that took it for gone keeps the span, and cannot delete the run."""
+# Bug: 105
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3).returncode == 0 and c("pin", "--from", 10, "--to", 500, "--name", "burst").returncode == 0, "pin")

@@ -4,9 +4,10 @@ Promise 5: input is acknowledged only after it is durably logged.
 
 Five agents with --encrypt. A router with no key delivers the head's connections to three members of the feed's log to the fourth
 member instead. It alters no byte. Input is fed and acknowledged. Then the router behaves again and the head's agent restarts, with every disk intact."""
+# Bug: 210
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 N = 1000; data = os.urandom(2 * N * F)
 with Lab() as c:

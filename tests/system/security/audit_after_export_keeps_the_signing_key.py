@@ -4,9 +4,10 @@
 It still could. `export` left the cluster's plugin alone, but signed it with the user's key, which that user trusts, and ended with "it has not been run
 again; `tidelock audit` does that". The first two lines of docs/archive.md are `export` and `audit`. That audit, or a mere `check` of the archive's graph,
 loaded the plugin as the user who has the signing key, with no option and no warning. This is bug 213, one command later."""
+# Bug: 541
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 with Lab() as c:
     home, loot = c.root / "astronomer", c.root / "loot"

@@ -5,10 +5,11 @@ That user makes `code` in the unfinished archive a link to a closed folder of th
 cluster's, and puts the cluster's code beside it. `--scatter` only serves to leave the archive unfinished for a while. With `notes` the link is where the export's notes are drafted. With `no-link` all is well. Must be run as root, to play the other user.
 
 ArchiveFolder::draft (linux/disk/archive_folder.cpp) checked the name, but FileDraft::commit renamed through whatever links lay in the folder."""
+# Bug: 941
 # Cases: no-link, notes
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 if os.getuid() != 0: sys.exit(77)
 with Lab() as c:

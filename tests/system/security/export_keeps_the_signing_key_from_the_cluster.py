@@ -4,9 +4,10 @@
 Whoever has broken into a cluster submits a small run with a plugin, which is then the run that was submitted last. An astronomer runs `export` on
 another machine, with the read-only key. The command loads that plugin into the very process that holds the signing key. Here the plugin only
 copies the key's file. It could as well sign what it likes, or do anything else as that user."""
+# Bug: 213
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 with Lab() as c:
     home, loot = c.root / "astronomer", c.root / "loot"

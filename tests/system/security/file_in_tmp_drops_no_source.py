@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/sources.md: a source runs for as long as the run is under way. Anybody could leave a file named manifest.json.sha256 in /tmp. Graphs there were
 then taken for an archive's, and none of their sources was started, without a word."""
+# Bug: 382
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

@@ -7,8 +7,8 @@ import unittest
 import urllib.request
 from unittest import mock
 
-from impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor, incarnation_in
-from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph, tidelock
+from support.impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor, incarnation_in
+from support.agents import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph, tidelock
 
 RATE = 200
 REPORT, REQUEST, ANSWER = 1, 4, 5

@@ -6,10 +6,11 @@ a link to the exporter's ~/.config/tidelock/code. `export` makes the output's fo
 `--scatter` only serves to leave the archive unfinished for a while. With `no-link` it is confined. Must be run as root, to play the other user. Needs c++.
 
 FileDraft::commit (linux/disk/archive_folder.cpp) followed links, and is_known (linux/graph/known_code.cpp) took a folder for a mark."""
+# Bug: 942
 # Cases: no-link
 import hashlib, sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 STAGE = r'''#include <tidelock/stage.hpp>
 #include <cstdio>

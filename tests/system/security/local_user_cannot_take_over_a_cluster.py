@@ -5,9 +5,10 @@ that `run` starts "works only for that user and root". Only "somebody on the wir
 `tidelock run`, all on loopback. The coordinator's agent dies, as agents may. Any other local user can now listen on its old port, which the other
 agents go on dialling. `stranger` below does that. It has no key, reads no file and taps no wire: it hands each caller a live agent's challenge, and
 passes the answer on. That gives it a control connection under the full key. It submits the run again with a `source`, which leaves a marker file."""
+# Bug: 214
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 def ask(s, request):
     s.sendall(framed(4, pack(request))); heads, bodies = struct.unpack("<II", exactly(s, 16)[:8]); return unpack(exactly(s, heads))

@@ -6,9 +6,10 @@ sources are dropped, both without a word. /tmp is above every graph that is kept
 Steps: a user has published an archive, and has since fixed his plugin. He works in a closed folder of his own in /tmp. Another local user copies the
 published archive's files into /tmp. `run` exits 0, and has saved what the OLD plugin gives. With just an empty /tmp/manifest.json.sha256, a graph with a
 source records nothing. Must be run as root, to play the two users. Needs c++."""
+# Bug: 540
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 SOURCE = r'''#include <tidelock/stage.hpp>
 struct Gain : tidelock::Stage {

@@ -5,9 +5,10 @@ The sticky bit keeps a colleague from touching the victim's closed folder there.
 Steps: a user has published an archive, and has since fixed his plugin. He works in a closed folder of his own in the shared one. A colleague copies the
 published archive's files into the shared folder. `run` exits 0, and has saved what the OLD plugin gives. With just an empty manifest.json.sha256, a graph with a
 source records nothing. With the argument `all` the folder has mode 3777, and all is well. Must be run as root, to play the two users. Needs c++."""
+# Bug: 621
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 SOURCE = r'''#include <tidelock/stage.hpp>
 struct Gain : tidelock::Stage {

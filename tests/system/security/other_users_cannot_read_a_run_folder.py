@@ -3,9 +3,10 @@
 
 Once the cluster has stopped, any local user can `read --dir` it, with a key that he has made up; while it runs, the same files are there
 to be read. He can also hold the folder's lock, so that its owner cannot start it again. Must be run as root, to play the other user."""
+# Bug: 216
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 need(os.getuid() == 0, "not root"); os.umask(0o22); OTHER = {"user": 60001, "group": 60001, "extra_groups": [], "cwd": "/", "capture_output": True, "timeout": 60}
 with Lab() as c:

@@ -4,9 +4,10 @@
 
 Steps: in a signed archive, `code` is made a link to a folder beside it with mode 0311, which has the signed files and a planted plugin. `audit` says
 `identical`. Then `cd code; tidelock check graph.toml` loads the planted plugin. Must be run as root, to play a user to whom modes apply. Needs c++."""
+# Bug: 543
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 need(os.getuid() == 0, "not root"); REFEREE = {"user": 60002, "group": 60002, "extra_groups": []}
 with Lab() as c:

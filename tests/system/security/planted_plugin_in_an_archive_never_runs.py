@@ -4,9 +4,10 @@ docs/archive.md: "nothing of it is loaded until its signature has been checked a
 
 A sound archive, signed by a trusted key, passes through the hands of somebody who has no key, and who adds one file: code/smooth.so. The audit says
 `identical`. Then `check ARCHIVE/code/graph.toml`, which is the signed graph, runs that file. From inside code/, `run graph.toml` also starts the sources."""
+# Bug: 212
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config"); archive = c.root / "archive"; planted, sourced = c.root / "planted code ran", c.root / "source-ran"

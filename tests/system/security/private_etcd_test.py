@@ -6,7 +6,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from support import CHAIN, PATIENCE_S, PROGRAM, Case, tidelock
+from support.cli import CHAIN, PATIENCE_S, PROGRAM, Case, tidelock
 
 FRAME = 64
 NOBODY = 65534

@@ -3,7 +3,7 @@
 import os
 import unittest
 
-from support import CHAIN, Case, attempt, tidelock
+from support.cli import CHAIN, Case, attempt, tidelock
 
 STRANGER = 60001
 needs_root = unittest.skipUnless(os.geteuid() == 0, "only root can give a file away")

@@ -3,9 +3,10 @@
 
 A reader runs `feed` once, with TIDELOCK_HOST naming a machine, and is refused. He leaves the connection open (here a proxy does that for him). The
 cluster takes him for the feed's sender: it closes the log's epoch, moves its head and its nodes to the machine that he named, and rewinds the live run."""
+# Bug: 217
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(0); middle = Middle()

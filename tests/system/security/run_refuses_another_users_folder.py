@@ -4,9 +4,10 @@
 README.md's first command is `tidelock run examples/first.toml --dir /tmp/night`. Another local user has been there first: he left a cluster with a run
 under way in that folder, and made it writable for all. The command takes his key and his records without a word, and starts his run's `source`
 as the victim. (With just a key of his in the folder, he holds the victim's cluster key.) Must be run as root, to play the two users."""
+# Bug: 215
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 need(os.getuid() == 0, "not root"); STRANGER, VICTIM = ({"user": n, "group": n, "extra_groups": [], "umask": 0o22} for n in (60001, 60002))
 with Lab() as c:

@@ -9,7 +9,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support import ROOT, Cluster, Observation, attempt, eventually, small_graph
+from support.agents import ROOT, Cluster, Observation, attempt, eventually, small_graph
 
 RATE = 500
 

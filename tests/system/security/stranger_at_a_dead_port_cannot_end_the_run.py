@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """SECURITY.md: somebody with no key can do nothing. An agent dies, and another user listens at its port, and greets as another version would.
 `tidelock run` took that for the cluster's answer, and ended with all its agents. A reader that met him gave up too."""
+# Bug: 381
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 def greet(server):
     while True:

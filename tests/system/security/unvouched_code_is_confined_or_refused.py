@@ -2,9 +2,10 @@
 """SECURITY.md: code that an export only had from the cluster is confined by `audit`, and refused by all else, unless somebody says `--trust-code`.
 
 Somebody else submits a plugin that tries every way out, and prints those that work. The user who exports it must still get `identical` with no option."""
+# Bug: 541
 import sys
 sys.dont_write_bytecode = True
-from wire_lab import *
+from support.lab import *
 import base64, re, shlex
 
 with Lab() as c:

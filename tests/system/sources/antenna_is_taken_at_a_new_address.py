@@ -7,9 +7,10 @@ says so. The operator kills the head's receiver. The new one would take the only
 old one. Nothing is ever logged again. With MOVE=0 the address stays, and the feed goes on.
 
 Cause: Mender::compare_streams (radio/packets/mender.cpp) holds a receiver to the other's whole signature, address and all, however long that has been silent."""
+# Bug: 838
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Moving(Digitiser):
     address = 0

@@ -2,10 +2,11 @@
 """docs/sources.md: after a change of command "a receiver and its standby do so in turn, each once the other is warm, so no sample is lost".
 
 As in 924, but a receiver of one's own, which says nothing of its warmth, is changed to `tidelock receive`. With `speaks` it does say, and the change goes the other way."""
+# Bug: 924
 # Cases: speaks
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(os.environ.get("PROGRAM", T)).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

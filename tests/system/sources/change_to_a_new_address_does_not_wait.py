@@ -5,9 +5,10 @@ A digitiser is turned to another port, and a second later the feed's command is 
 All that time is flagged, though the standby could have been replaced at once. With CONTROL=1 the feed has no standby, and the new command starts at once.
 
 Cause: Sources::is_receiving (src/agent/sources/sources.cpp) lets both linger, and sources_to_restart (src/coordinator/feeds/standbys.cpp) lets a standby go only beside a head that is warm."""
+# Bug: 950
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     standby = "CONTROL" not in os.environ; write_graph(c, RECEIVE, standby); cluster_with_ports(c, 3); need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit")

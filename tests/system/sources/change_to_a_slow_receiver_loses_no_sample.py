@@ -5,10 +5,11 @@ Nothing fails. A feed's command is `tidelock receive` behind a step that takes 5
 before it listens, and the head's receiver is ended. The time between is flagged. With SETUP=0 no sample is lost.
 
 Cause: sources_to_restart (src/coordinator/feeds/standbys.cpp) takes a standby that has yet to speak for a mute one, though the head's receiver speaks."""
+# Bug: 933
 # Cases: SETUP=0
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 4)

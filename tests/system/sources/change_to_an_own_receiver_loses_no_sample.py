@@ -6,10 +6,11 @@ Nothing fails. The command is changed from `tidelock receive` to a receiver of o
 beside its node, before the receiver there listens or the standby has logged the time between. That is flagged. With `slow` the new one takes 3 s to listen, as on a busy host.
 
 Cause: place_for_head (src/coordinator/feeds/standbys.cpp) moved the head, with no need, to a mute receiver that had run for 2 s."""
+# Bug: 985
 # Cases: slow
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(os.environ.get("PROGRAM", T)).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

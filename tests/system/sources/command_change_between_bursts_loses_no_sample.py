@@ -7,9 +7,10 @@ at once, the part of a round that they held is. With CONTROL=1 the same packets 
 
 Cause: Forwarder::warmth (radio/packets/forwarder.cpp) says deaf after 0.4 s of silence, since it goes by the last interval alone, which lies within a burst; and
 Sources::may_linger (src/agent/sources/sources.cpp) ends an outdated receiver for good at the first look that finds it deaf."""
+# Bug: 784
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Bursts(Digitiser):
     def run(s):

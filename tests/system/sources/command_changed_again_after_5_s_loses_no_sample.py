@@ -7,10 +7,11 @@ receiver is killed 0.4 s later, before the new standby listens. With `once` noth
 With `frozen` there is one change, made just after the head's receiver has been stopped by a signal. The standby, which alone has the samples since, is killed.
 
 Cause (src/agent/sources/sources.cpp): may_linger counts 5 s from the first change, whatever the standby is doing by then, and a standby never lingers, whatever it holds."""
+# Bug: 725
 # Cases: early, frozen, just-frozen
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if "just-frozen" in sys.argv: sys.argv.append("frozen")  # Before its agent can have noticed.
 with Lab() as c:

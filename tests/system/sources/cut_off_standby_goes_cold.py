@@ -8,10 +8,11 @@ Cause: a standby learns what it may drop only from the head (Forwarder::catch_up
 and Backlog::append then throws the newest samples away. That counts as neither an outage nor a loss, so Forwarder::warmth still says warm.
 
 It needs `nft` and root, since a machine's sockets are known by their group."""
+# Bug: 789
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if not shutil.which("nft") or sp.run(["setpriv", "--regid=4000", "--clear-groups", "true"]).returncode != 0: sys.exit(77)
 def nft(rules): need(sp.run(["nft", rules]).returncode == 0, rules)

@@ -3,10 +3,11 @@
 a node off may cost time, and "never lose ... data that can't be replaced".
 The head's machine is cut off from the digitisers for 20 s (a cable, a switch port, a lapsed multicast membership). The standby gets every
 packet, and status names it as warm all along. The head is never moved, status lists no problem, and all 20 s are logged as flags."""
+# Bug: 151
 # Cases: DEAF=1
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby=True)

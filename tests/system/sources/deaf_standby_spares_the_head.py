@@ -9,10 +9,11 @@ Cause: Partitions::update (coordinator/health/partitions.cpp) chooses which of t
 With that fix (agent/session/prober.cpp) a standby or a reserve that has nothing else to do with the head, and is of no use, could so put the head out of service.
 
 It needs `nft` and root, since a machine's sockets are known by their group."""
+# Bug: 908
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if not shutil.which("nft") or sp.run(["setpriv", "--regid=4000", "--clear-groups", "true"]).returncode != 0: sys.exit(77)
 def nft(rules): need(sp.run(["nft", rules]).returncode == 0, rules)

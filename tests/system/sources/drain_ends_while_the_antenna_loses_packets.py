@@ -7,10 +7,11 @@ blames the standby. With `slight`, one in 25 is lost, and it ends at once.
 
 Since the fix of 600, a receiver that loses over 1 packet in 10 says that it is cold (radio/packets/forwarder.cpp). Receivers::both_are_lossy in
 coordinator/feeds/standbys.cpp knows only of two that say `lossy`, so no standby is ever ready, and place_for_head waits for one."""
+# Bug: 662
 # Cases: slight
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Lossy(Digitiser):
     one_in = 0

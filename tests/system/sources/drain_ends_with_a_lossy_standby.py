@@ -4,9 +4,10 @@
 
 The standby's machine loses 1 packet in 20 (a bad cable), and three other machines get them all. The standby is rightly not warm, but only a deaf one is ever replaced, or is a
 problem in status. So the feed has no warm standby for the rest of the night under a clean status, and a drain of the head never ends. With LOSE=0 it ends in seconds."""
+# Bug: 608
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Lossy(Digitiser):
     bad = None

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""docs/sources.md: with a standby, when the head should be elsewhere "the standby goes there first, and the head follows once it is warm"; journal/sources.md:
+"""docs/sources.md: with a standby, when the head should be elsewhere "the standby goes there first, and the head follows once it is warm"; journal/observatory/sources.md:
 "A drain ... need[s] no code of [its] own". The brief: never lose data that can't be replaced.
 Nothing fails and nothing is switched off. Two machines of a rack are drained together: a feed's head and its standby, which is as a rule the next machine.
 Both receivers are killed at once, the head goes to a machine that has none, and the time between is logged as flags. Both drains exit 0."""
+# Bug: 153
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby=True)

@@ -4,9 +4,10 @@
 Here the digitiser prints numbered samples as they happen. Status names a warm standby; the head's machine is killed; and seconds of samples are
 missing from the log. They are not flagged or counted: every later sample is logged under an earlier round, which is a wrong time stamp.
 This holds if the samples are all there, or if status does not name such a standby, or if the graph is refused."""
+# Bug: 156
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 DIGITISER = f"""
 import os, struct, time

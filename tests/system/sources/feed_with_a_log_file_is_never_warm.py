@@ -5,9 +5,10 @@ As in 156, but the source keeps its messages in a file: `my-digitiser | tidelock
 killed, and a second of samples is missing, with every later one under an earlier round. With `plain` status names no standby.
 
 Cause: `feed` says `standby: unable` on standard error (src/cli/observe/feed.cpp), and a source from which the agent hears nothing is trusted."""
+# Bug: 737
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 DIGITISER = f"""
 import os, struct, time

@@ -3,9 +3,10 @@
 The source is the document's own example, `my-generator --first {from}`. The generator is stopped with SIGSTOP. It is never replaced, the
 run stands still for good, and status lists no problem. A `receive` whose command needs a shell (a quote, a `$`, a pipe) fares the same, and then
 its standby is never turned to, so every sample from then on is lost."""
+# Bug: 150
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 GENERATOR = f"""
 import itertools, os, struct, sys

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """The brief: never lose data that can't be replaced. The head's machine loses a third of the packets for 10 s, or all of them for
 0.3 s, while its standby gets every one. No gap is long enough to be an outage, so the head was kept and flagged them all."""
+# Bug: 363
 # Cases: GAP=0.3
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Lossy(Digitiser):
     poor, loses = None, None

@@ -6,10 +6,11 @@ leaves out the true one when that is back. The other is a sender whose packets a
 polarisation, which goes to another address of the host. With `plain` it is as in 801, and is barred.
 
 Cause: Sequencer::add (radio/packets/sequencer.cpp) compares only another sender's packets of the same size, and Mender::note (mender.cpp) keeps five rivals, and no destination."""
+# Bug: 983
 # Cases: sixth, address, plain
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 case = (sys.argv[1:] or ["size"])[0]
 class Many(Digitiser):

@@ -6,10 +6,11 @@ A tenth of a second of packets is lost before they reach either receiver. Two se
 Both say `lossy` for some seconds, and the coordinator never turns from one lossy receiver to another, so the 0.3 s are logged as flags.
 Case steady: 1 packet in 50 is lost before either, and the head loses half of the rest. It is kept for as long as that lasts, and status is clean.
 With COMMON=0 nothing is lost before them, and no sample is flagged."""
+# Bug: 600
 # Cases: steady
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Lossy(Digitiser):
     drops = staticmethod(lambda machine, n: False)

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """The brief: never lose data that can't be replaced. Nothing fails: the graph is submitted again with another option for its receiver.
 The one at the head and its standby were killed together, and the time between was logged as flags."""
+# Bug: 367
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby=True)

@@ -6,9 +6,10 @@ standby's machine is lost. The new standby hears only station 9, and takes that.
 station 9's samples are logged as the feed's, although the head's receiver is running and knows better. With KILL=0 nothing wrong is logged.
 
 Cause: the stream's signature is in each receiver alone (radio/packets/sequencer.hpp), and Receivers::rescuer (coordinator/feeds/standbys.cpp) never compares two."""
+# Bug: 736
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Two(Digitiser):
     own, other = True, False

@@ -5,10 +5,11 @@ The standby's receiver is started again, and the head's machine stalls just befo
 it reads none for 1.5 s, the socket overflows, and those samples are logged as flags. The agents lack CAP_NET_ADMIN, as a service does. With STALL=0 nothing is lost.
 
 Cause: receive() (radio/cli/receive.cpp) leaves packets in the kernel until Forwarder::may_take_packets, for up to 1.5 s. Even the largest buffer holds 0.5 s at 2 Gbit/s."""
+# Bug: 882
 import sys
 sys.dont_write_bytecode = True
-import sources_lab
-from sources_lab import *
+from support.lab import digitiser as sources_lab
+from support.lab import *
 RATE = sources_lab.PER_SECOND = 8000
 
 def listeners(c):

@@ -3,10 +3,11 @@
 
 With `receiver` it is the head's receiver that is started again, and with `attended` somebody logs flags meanwhile.
 With `twin` the other address sends the same samples, so it is a second path, and must be taken."""
+# Bug: 801
 # Cases: receiver, attended, twin
 import contextlib, sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Two(Digitiser):
     own, other = True, False

@@ -6,10 +6,11 @@ Nothing fails. A receiver of one's own, which says nothing of its warmth, has a 
 With `speaks` it writes those lines, and with `kill` the head's machine is killed instead: in neither is a sample lost.
 
 Cause: Sources::may_linger (src/agent/sources/sources.cpp) wants a warmth of cold or more, and `unsaid` is less. Nor does sources_to_restart (src/coordinator/feeds/standbys.cpp) count it as warm."""
+# Bug: 924
 # Cases: speaks, kill
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(os.environ.get("PROGRAM", T)).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

@@ -2,10 +2,11 @@
 """The brief: never lose data that can't be replaced. The head's machine misses one packet, which its standby gets. It was logged as flags.
 
 With EVERY, for 10 s the head misses one packet in so many, the standby another, and a third reaches neither. Only those may be flags."""
+# Bug: 369
 # Cases: EVERY=250, EVERY=70
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Lossy(Digitiser):
     misses = None

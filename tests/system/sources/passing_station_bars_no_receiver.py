@@ -5,9 +5,10 @@ docs/digitisers.md: a packet of another station is `foreign`, and "No packet end
 A feed's receiver is killed, and the agent starts another. For the two seconds about that, another station sends to the same port, and then never again. The new
 receiver rightly takes neither while both come. But a stream that has lasted a second is never forgotten, so it goes on refusing the only stream that there is, and status
 says "several streams come here". With OTHER=0 there is no other station, and it goes on."""
+# Bug: 605
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     cluster_with_ports(c, 3); write_graph(c, RECEIVE)

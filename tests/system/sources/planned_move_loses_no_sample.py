@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """The brief: never lose data that can't be replaced. Nothing fails: the head of a feed with no standby is drained, and later goes home.
 Each time its receiver was killed before the next had started. With the case `alone`, the command cannot run twice, and the drain must still end."""
+# Bug: 368
 # Cases: alone
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     is_alone = "alone" in sys.argv

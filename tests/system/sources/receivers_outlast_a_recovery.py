@@ -4,9 +4,10 @@ and "the antennas must hold their frames". The brief: never lose data that can't
 etcd loses its data and is recovered 3 s later, well within --hold. A receiver that you start yourself holds its samples through that. But the agents kill the one
 at the head and its standby together, as soon as they hear of it, and start none until the run is proven. All that time is logged as flags. (If the
 operator takes over a minute, the new receivers refuse every packet as `early`, and the rest of the night is lost too.)"""
+# Bug: 154
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE + " --hold 60", standby=True)

@@ -6,9 +6,10 @@ each other so four times a second, yet the standby is called warm under a clean 
 With LATER=2 station 9 begins 2 s later, and none of it is logged by that standby.
 
 Cause: Mender::compare_streams (radio/packets/mender.cpp) finds a receiver astray only if it chose over 250 ms after the other. A tie is left alone."""
+# Bug: 837
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Two(Digitiser):
     def run(s):

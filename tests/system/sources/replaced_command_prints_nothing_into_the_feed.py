@@ -5,10 +5,11 @@ A feed with `standby = true` is given the wrong recording, by a command that tak
 The old command is left running, and what it prints 4 s later is logged for good. The right one is then refused for printing other bytes. With `alone` there is no standby, and all is right.
 
 Cause: Sources::is_mute (src/agent/sources/sources.cpp) takes a command that has yet to print for a receiver, so may_linger keeps it, and its pump."""
+# Bug: 984
 # Cases: alone
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); ready = c.root / "ready"

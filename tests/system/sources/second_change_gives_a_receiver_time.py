@@ -5,9 +5,10 @@ Nothing fails. The command is changed from `tidelock receive` to such a receiver
 The head goes to that one when it is 4 s old, and the old receiver is ended. With CONTROL=1 the second change comes after 5 s, and nothing is lost.
 
 Cause: the 30 s ran from the first change (outdated_at, src/agent/sources/sources.cpp), and rescuer() (src/coordinator/feeds/standbys.cpp) then asks only is_steady, not has_run_long."""
+# Bug: 954
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 sys.path.insert(0, str(Path(os.environ.get("PROGRAM", T)).parent / "python"))
 try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)

@@ -4,10 +4,11 @@ The time in which the standby starts is logged as flags, though the head's recei
 
 agent/sources/sources.cpp, drop_outdated: the job in between, which never had a process at the head, calls admit_source(feed, 0) as it is dropped. That fences the
 receiver which the fix of 367 keeps running, just as the standby is started again."""
+# Bug: 661
 # Cases: back
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     def submit(option, *more): write_graph(c, "sleep 0.5; " + RECEIVE + option, standby=True); need(c("submit", c.graph, *more).returncode == 0, "submit")

@@ -3,9 +3,10 @@
 
 Every process named tidelock is killed, as by `killall -9 tidelock`: the agents, and the source's keeper, which has that name too. A command under `timeout` is in a
 process group of its own, so the shell's watcher misses it, and it lives on with whatever port it holds. With KEEPER=0 only the agents are killed, and it dies."""
+# Bug: 609
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); noted = c.root / "pid"; write_graph(c, f"timeout 12h sh -c 'echo $$ > {noted}; exec sleep 60'; true")

@@ -6,10 +6,11 @@ with whatever port it holds, also after the agent has been started again. With `
 With KEEPER=0 only the agent is killed, and it dies.
 
 Cause: only a living agent looks for what a dead keeper has left (kill_all_with, src/linux/host/child_source.cpp)."""
+# Bug: 836
 # Cases: by-name
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); noted = c.root / "pid"; write_graph(c, f"timeout 12h sh -c 'echo $$ > {noted}; exec sleep 60'; true")

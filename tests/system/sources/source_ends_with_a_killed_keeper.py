@@ -5,9 +5,10 @@ A source's keeper is killed, as by the kernel for memory, or by anything that go
 source. The first command, under `timeout`, lives on with whatever port it holds, also after the agent has ended. With KEEPER=0 it dies.
 
 Cause: only the keeper knows the descendants (src/linux/host/source_keeper.cpp); the agent does not take them in when it dies."""
+# Bug: 739
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); noted = c.root / "pid"; write_graph(c, f"timeout 12h sh -c 'echo $$ > {noted}; exec sleep 60'; true")

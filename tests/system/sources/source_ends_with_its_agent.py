@@ -2,9 +2,10 @@
 """docs/sources.md: "The command, and all that it starts, is killed when the agent ends, however that ends", and "When the head moves, the command is killed there".
 The command is an ordinary one under coreutils' `timeout`. It outlives `stop`, `delete` and the death of every agent, and goes on holding its UDP port, so the
 next night's source on that machine can never bind it. (`setsid` does the same.)"""
+# Bug: 157
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); udp = port()

@@ -4,9 +4,10 @@
 As in 990, an agent and its source's keeper are killed together, but the command has left its session too, as a daemon does. It lives on.
 
 Cause: the watcher (kShellPreamble, src/linux/host/source_keeper.cpp) knows a process only by its session or its environment."""
+# Bug: 841
 import resource, sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if resource.getrlimit(10)[1] != resource.RLIM_INFINITY: sys.exit(77)  # RLIMIT_LOCKS, by which it is found.
 with Lab() as c:

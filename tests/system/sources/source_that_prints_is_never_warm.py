@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """docs/sources.md: with a warm standby "no sample is lost". Nothing that a standby prints is kept, yet status named it as warm."""
+# Bug: 364
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); write_graph(c, "cat /dev/urandom # {from}", standby=True, rate=500)

@@ -4,10 +4,11 @@
 The source is `su - USER -c COMMAND`, in the foreground. Its agent and keeper are killed together, and it lives on. With CONTROL=1 it only leaves its session and environment, and is killed.
 
 Cause: `su -` makes a session, clears the environment, and through pam_limits resets the limit on file locks. Those are all three marks that the watcher knows (src/linux/host/source_keeper.cpp)."""
+# Bug: 953
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if sp.run("su - nobody -s /bin/sh -c true", shell=True, stdin=sp.DEVNULL, capture_output=True).returncode: sys.exit(77)
 SHELL = "env -i /usr/bin/setsid sh" if "CONTROL" in os.environ else "su - nobody -s /bin/sh"

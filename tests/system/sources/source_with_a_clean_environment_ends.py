@@ -4,9 +4,10 @@
 As in 836, an agent and its source's keeper are killed together, but the command clears its environment, with `env -i timeout`. It lives on. With KEEPER=0 only the agent is killed, and it dies.
 
 Cause: the watcher (kShellPreamble, src/linux/host/source_keeper.cpp) knows a process only by its group or its environment."""
+# Bug: 990
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); noted = c.root / "pid"; write_graph(c, f"env -i /usr/bin/timeout 12h sh -c 'echo $$ > {noted}; exec sleep 60'; true")

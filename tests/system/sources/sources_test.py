@@ -6,8 +6,8 @@ import sys
 import unittest
 from pathlib import Path
 
-from nights import FRAME, GRAPH, Nights
-from support import eventually, program
+from support.nights import FRAME, GRAPH, Nights
+from support.agents import eventually, program
 
 # Each frame has its round and the process that made it.
 GENERATOR = f"""

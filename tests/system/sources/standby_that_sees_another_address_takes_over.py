@@ -7,10 +7,11 @@ of a feed without a standby is drained instead, which loses samples too. With SA
 
 Cause: Mender::compare_streams (radio/packets/mender.cpp) has the standby follow the whole signature, address and all, even if the only stream that it hears has the
 same station and the same samples."""
+# Bug: 831
 # Cases: drain
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class ManyPaths(Digitiser):
     def run(s):

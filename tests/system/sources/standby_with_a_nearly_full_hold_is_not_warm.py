@@ -7,10 +7,11 @@ names it as warm. It has no room left for the time that the failover takes, and 
 Cause: Forwarder::warmth (radio/packets/forwarder.cpp) said cold only once samples have been dropped, and not while it has too little room to bridge a failover.
 
 It needs `nft` and root, since a machine's sockets are known by their group."""
+# Bug: 913
 # Cores: 6
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 if not shutil.which("nft") or sp.run(["setpriv", "--regid=4000", "--clear-groups", "true"]).returncode != 0: sys.exit(77)
 def nft(rules): need(sp.run(["nft", rules]).returncode == 0, rules)

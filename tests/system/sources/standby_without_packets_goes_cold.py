@@ -4,9 +4,10 @@ it is, and you are to "wait for that before you switch off the next machine".
 The packets stop reaching the standby. Status goes on naming it, for ever. The operator drains the head, which is getting every packet. The head goes
 to the deaf standby, the one good receiver is killed, and nothing is logged from then on, with no problem in status. (A head that follows its node
 after a `rebalance`, or after a machine's return, trusts the same word.)"""
+# Bug: 152
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby=True)

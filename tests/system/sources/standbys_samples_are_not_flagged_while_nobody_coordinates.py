@@ -5,9 +5,10 @@ is lost". docs/digitisers.md, of failures in the cluster: "None that is over wit
 etcd stands still for 6 s, well within --hold. Meanwhile the head's machine misses 1 s of packets. The standby has
 every packet. But the receiver at the head waits for a hand-over for 1.5 s by its own clock, whether or not anybody can make one, and then logs flags.
 With PAUSE=0 etcd runs, and no sample is lost."""
+# Bug: 601
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 4); write_graph(c, RECEIVE + " --hold 60", standby=True)

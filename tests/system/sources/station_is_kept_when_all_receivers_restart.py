@@ -6,10 +6,11 @@ logged as the feed's, and station 1 is left out when it is back, under a clean s
 With `undisturbed` nothing wrong is logged.
 
 Cause: the station is kept only in the memory of running receivers (Mender::logged_, radio/packets/mender.hpp)."""
+# Bug: 920
 # Cases: alone, undisturbed
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Two(Digitiser):
     own, other = True, False

@@ -5,10 +5,11 @@ Before the digitiser begins, one packet of another station reaches the feed's gr
 they run: nothing more is logged. With `alone` there is no standby. With STRAY=0 there is no such packet.
 
 Cause: Sequencer::release (radio/packets/sequencer.cpp) fixes signature_ at the first packet that it releases. Only the Mender waits for half a second of samples."""
+# Bug: 916
 # Cases: alone
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 def listeners(c):
     table = Path("/proc/net/udp").read_text(); return {m for m, p in c.ports.items() if f":{p:04X} " in table}

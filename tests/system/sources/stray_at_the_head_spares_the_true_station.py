@@ -5,9 +5,10 @@ Before the digitiser begins, one packet of another station reaches the head's ma
 true stream too, as does every receiver that follows. Earlier the head moved to the standby, and one round was spoilt. With STRAY=0 there is no such packet.
 
 Cause: Mender::note_logged and compare_streams (radio/packets/mender.cpp): one acknowledged round binds all receivers for good, however long its station is silent."""
+# Bug: 880
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 def listeners(c):
     table = Path("/proc/net/udp").read_text(); return {m for m, p in c.ports.items() if f":{p:04X} " in table}

@@ -6,9 +6,10 @@ standby takes them, and tells the head's receiver, which from then on leaves out
 With STRAYS=0 all is logged.
 
 Cause: Mender::compare_streams (radio/packets/mender.cpp) makes a receiver follow whatever the other has taken, however little and long ago, and though none was logged."""
+# Bug: 833
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 def listeners(c):
     table = Path("/proc/net/udp").read_text(); return {m for m, p in c.ports.items() if f":{p:04X} " in table}

@@ -4,9 +4,10 @@
 As in 916, but three packets of another station come, 6 ms of samples, and nothing follows them. Both receivers leave out the true stream for as long as they run. With STRAY=2 they take it.
 
 Cause: Sequencer::forget_a_mere_burst (radio/packets/sequencer.cpp) counts packets, where the Mender asks for half a second of samples."""
+# Bug: 986
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 def listeners(c):
     table = Path("/proc/net/udp").read_text(); return {m for m, p in c.ports.items() if f":{p:04X} " in table}

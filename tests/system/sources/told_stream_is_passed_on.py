@@ -6,9 +6,10 @@ station 9 out. Still in that silence the head's machine is lost too. The next st
 there knows better. Station 9 goes on being logged after station 1 is back. With KILLS=1 nothing wrong is logged.
 
 Cause: Mender::message_of (radio/packets/mender.cpp) tells only of a stream that it has taken samples of (Sequencer::followed), and not of one that it was told."""
+# Bug: 832
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 class Two(Digitiser):
     own, other = True, False

@@ -3,10 +3,11 @@
 A machine returns from maintenance, so the feed's node goes home to it. The cluster then kills the warm standby, to start a cold one there. If the head's
 machine fails before that is warm, samples are lost to one single failure, although status named a standby a moment before. A receiver that takes
 3 s to start makes the moment easy to hit; with the plain one it was hit by chance, and cost 68 ms."""
+# Bug: 104
 # Cases: WAIT=1.5
 import struct, sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 RATE, GROUP = 500, f"239.79.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
 def digitise(began):

@@ -5,9 +5,10 @@ All of etcd is killed under a healthy run. No failure can be mended from then on
 problem, and no rule of deploy/alerts.yml holds. The first that anybody hears of it is that the next failure stalls the run. With CONTROL=1 the coordinator is killed too, and the rule holds.
 
 Cause: the last coordinator goes on answering for status without etcd, and to_metrics (src/watch/metrics.cpp) has no figure for whether it can still write there."""
+# Bug: 788
 import re, sys, urllib.request
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 RULES = re.findall(r"alert: (\w+)\s+expr: (max|min) by \(job\) \((\w+)\) (==|>) (\d+)\n", Path("deploy/alerts.yml").read_text())  # Those about the cluster.
 def holding(pages):

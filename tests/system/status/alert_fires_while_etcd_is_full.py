@@ -6,9 +6,10 @@ No failure can be mended, yet status has no problem and no rule of deploy/alerts
 any agent's log says a word about etcd. With CONTROL=1 etcd is killed instead, and the rule holds.
 
 Cause: Coordinator::has_store (coordinator/coordinator.cpp) goes only by reads. write_pulse ignores a put that fails."""
+# Bug: 909
 import re, sys, urllib.request
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 RULES = re.findall(r"alert: (\w+)\s+expr: (max|min) by \(job\) \((\w+)\) (==|>) (\d+)\n", Path("deploy/alerts.yml").read_text())  # Those about the cluster.
 def holding(pages):

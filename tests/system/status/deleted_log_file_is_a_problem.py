@@ -4,9 +4,10 @@ before switching off or erasing a disk (docs/alerts.md).
 
 A log's file is deleted under its agent. Status stays clean until the scrub happens to read that file, at 10 MB/s: some 20 s here, and a day for each
 0.9 TB on a real disk. On two machines, a feed then has one copy under a clean status."""
+# Bug: 126
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 FRAME, N, PATIENCE = 4096, 70000, 10
 with Lab() as c:

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """INTERFACE.md: a node's `round` counts finished rounds, and "`status` and `read` still work when the run is done". After etcd has been lost and
 recovered, the status of a run that is done says that its nodes have finished 0 rounds, beside 2000 saved and with no problem."""
+# Bug: 101
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rounds", 2000, "--synthetic", 1).returncode == 0, "submit")

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """docs/sources.md: "`status` counts the rounds in which flags stand for samples that nobody could send"; the count can only "miss the last moment before a head fails".
 Two seconds of packets are lost, and status counts them. Much later the machines restart, and etcd is lost and recovered. Status now says that nothing was ever flagged."""
+# Bug: 162
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     cluster_with_ports(c, 3); write_graph(c, RECEIVE)

@@ -5,10 +5,11 @@
 or whether the folders have every copy. With `interrupted` it is stopped by Ctrl-C, and status works.
 
 load_last_status (linux/cluster/last_status.cpp) refused a run that had not ended unless `run` had left a status behind, though FolderSurvey can do without one."""
+# Bug: 903
 # Cases: interrupted
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 500; data = os.urandom(N * F)
 with Lab() as c:

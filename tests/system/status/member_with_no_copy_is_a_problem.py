@@ -4,9 +4,10 @@
 The path to m2 drops large packets, as a switch without jumbo frames does. Pings and reports get through, and batches of records do not.
 m2 is a member of both logs and never gets a byte of either, while thousands of rounds are acknowledged and saved. Status stays clean until
 the head has 64 MiB waiting for it, which takes a slow log hours. It needs `unshare` and `nft`, and makes a network of its own."""
+# Bug: 196
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_NETWORK"): os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], os.environ | {"OWN_NETWORK": "1"})
 def sh(command): need(sp.run(command, shell=True, env=os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}).returncode == 0, command)

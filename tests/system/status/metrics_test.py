@@ -10,7 +10,7 @@ import unittest
 import urllib.error
 import urllib.parse
 
-from support import ROOT, WatchedRun, eventually, get
+from support.watching import ROOT, WatchedRun, eventually, get
 
 RULES = ROOT / "deploy/alerts.yml"
 
@@ -60,7 +60,7 @@ class Metrics(unittest.TestCase):
         subprocess.run(["promtool", "check", "metrics"], input=self.scrape(), text=True, check=True)
 
     def test_the_rules_fire_when_they_should(self):
-        subprocess.run(["promtool", "test", "rules", ROOT / "tests/watch/alerts_cases.yml"], check=True)
+        subprocess.run(["promtool", "test", "rules", ROOT / "tests/system/status/alerts_cases.yml"], check=True)
 
     def test_rules_metrics_and_their_document_agree(self):
         document = (ROOT / "docs/alerts.md").read_text()

@@ -3,9 +3,10 @@
 
 A node is paused for a moment, so that its link fills, and status shows that. Later the power is cut, and etcd and the disk of the link's writer are lost.
 After `recover`, status has a lower peak. While a run is live, only those two have it. With `disk-kept` only etcd is lost, and that holds."""
+# Bug: 276
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('"input"', '"input"\nmachine = "m1"').replace('"mix"', '"mix"\nmachine = "m2"').replace("rate = 2000", "rate = 100"))

@@ -5,7 +5,7 @@ import subprocess
 import unittest
 import urllib.error
 
-from support import WatchedRun, eventually, get
+from support.watching import WatchedRun, eventually, get
 
 
 class MetricsOfRuns(unittest.TestCase):

@@ -6,10 +6,11 @@
 and a sender that trusted it has thrown those frames away, and is refused for a gap. With `no-lag` the count was right. With `two-gone`, the folder of the member that lags is lost too.
 
 StoredLog::find_end (linux/disk/stored_log.cpp) left out the member that lags as if it were gone, and may_have_been_saved still set one more denial aside: three losses, where a seal allows two."""
+# Bug: 902
 # Cases: no-lag, two-gone
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N = 500; data = os.urandom(3 * N * F); lags = sys.argv[1:] != ["no-lag"]
 with Lab() as c:

@@ -5,9 +5,10 @@ Steps: `run` is interrupted and started again. Packets are lost twice, and statu
 The stopped folder's status has only the rounds of the first gap. With `later`, `run` is killed 4 s on, and it holds.
 
 Cause: the keepers' files `shown` have the count, but FolderSurvey (linux/cluster/last_status.cpp) reads only `counters`, and the plan, which is up to 2 s behind."""
+# Bug: 850
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 with Lab() as c:
     write_graph(c, RECEIVE); os.environ["PORT"] = "15000"; c.ports = {"any": 15000}

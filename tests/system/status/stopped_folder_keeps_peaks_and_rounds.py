@@ -4,10 +4,11 @@
 A second run is submitted to the cluster of a `tidelock run`, fed and finished. Once the cluster has stopped, its status has every link's `peak` at 0 and its input node
 at round 0, with exit code 0 and no problem. `run` saves a status only for its own run, and linux/cluster/last_status.cpp does not take `peaks` and `furthest` from the plan.
 With `own` it is the first run that is asked about, and that holds."""
+# Bug: 304
 # Cases: own
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 N, name = 3000, "g" if sys.argv[1:] == ["own"] else "second"
 def counts(x): return [link["peak"] for link in x["links"]] + [node["round"] for node in x["nodes"]]

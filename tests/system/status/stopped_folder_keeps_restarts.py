@@ -3,10 +3,11 @@
 with the loss of etcd, can lower them" (docs/promises.md).
 
 `run` is interrupted and started again. Status shows one restart of each node, and two seconds later `run` is killed. The stopped folder's status has none."""
+# Bug: 308
 # Cases: interrupt
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def restarts(x): return [node["restarts"] for node in x["nodes"]]
 with Lab() as c:

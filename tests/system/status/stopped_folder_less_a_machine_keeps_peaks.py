@@ -6,9 +6,10 @@ As 312, but for the links' peaks. `run` is interrupted, started again and fed. I
 for the links that its nodes write. With `whole`, no folder is lost, and it holds.
 
 The plan takes peaks only when a writer moves or the run ends (coordinator/runs/run_steering.cpp), so the others are only in that machine's counters, and in etcd."""
+# Bug: 705
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def peaks(x): return [link["peak"] for link in x["links"]]
 with Lab() as c:

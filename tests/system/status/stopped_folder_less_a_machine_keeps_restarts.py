@@ -5,10 +5,11 @@ moment, together with the loss of etcd, can lower them" (docs/promises.md).
 Steps: `run` is interrupted and started again. Status shows a restart of each node. `run` is killed, and one machine's folder is lost.
 The stopped folder's status has no restart for that machine's nodes. With the argument `whole`, no folder is lost, and it holds.
 With `at-once`, `run` is killed as soon as status has shown the restarts. Peaks are held to the same rule."""
+# Bug: 312
 # Cases: at-once
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 def restarts(x): return [node["restarts"] for node in x["nodes"]]
 def counts(x): return restarts(x) + [link["peak"] for link in x["links"]]

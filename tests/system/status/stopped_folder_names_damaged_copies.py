@@ -2,10 +2,11 @@
 """Promise T4: a status with no problems means that everything has its full redundancy. The fix of 235 counts a stopped folder's copies by the sizes of
 their files alone. With every copy of a feed overwritten, `status --dir` has no problem and no `no_copy`, while `read` says that all is lost.
 With two of three overwritten it is just as clean, to whoever is about to wipe the third. With `middle`, the files are large, and have one bit flipped halfway."""
+# Bug: 542
 # Cases: middle
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     need(c.run("--rounds", 40000 if "middle" in sys.argv else 2000, "--synthetic", 1, "--rate", "max", "--machines", 3, wait=False).wait(120) == 0, "run")

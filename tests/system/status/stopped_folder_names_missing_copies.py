@@ -3,9 +3,10 @@
 docs/runs.md: `status` reads a stopped folder directly. It does not: with two of three machines' folders gone, and then with every copy of the
 output gone, it still shows "3 of 3 machines up", all rounds saved, and no problem. Nor does it list a pin that was made in the stopped folder
 (docs/audits.md: "`status` lists the pins"), though `delete` refuses the run for it."""
+# Bug: 235
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 with Lab() as c:
     need(c.run("--rounds", 2000, "--synthetic", 1, wait=False).wait(60) == 0, "run")

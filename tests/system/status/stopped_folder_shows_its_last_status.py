@@ -2,9 +2,10 @@
 """A false status. docs/runs.md: for a folder whose cluster is not running, "`runs`, `status`, `read` and `export` read the folder directly".
 A run ends after 1000 rounds, is resumed for 9000, takes 3000, and `tidelock run` is killed. `status --dir` then exits 0 with the status of the
 first night: state "done", 1000 acknowledged, no problem. `runs` says that it is running, and `read --feed` gives 3000."""
+# Bug: 100
 import sys
 sys.dont_write_bytecode = True
-from lab import *
+from support.lab import *
 
 data = os.urandom(3000 * F)
 with Lab() as c:

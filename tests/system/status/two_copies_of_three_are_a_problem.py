@@ -7,9 +7,10 @@ So when the other two disks are then replaced, all 5,000 acknowledged rounds are
 
 Cause: count_copies and count_log (coordinator/logs/log_count.cpp) call an open tail full once its own `n` members have it, and compare only code.losses(), which is 1 for n = 2 as for n = 3.
 The warning in describe_run is given only while exactly two machines take work, and Ensembles::wants_successor waits until the third has settled."""
+# Bug: 762
 import sys
 sys.dont_write_bytecode = True
-from limits_lab import *
+from support.lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rate", "max").returncode == 0, "submit"); need(until(c.healthy, 60), "a clean status")

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import unittest
 
-from support import PROGRAM, WatchedRun, eventually
+from support.watching import PROGRAM, WatchedRun, eventually
 
 HAS_BROWSER = shutil.which("chromedriver") and importlib.util.find_spec("selenium")
 

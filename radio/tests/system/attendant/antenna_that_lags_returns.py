@@ -7,9 +7,10 @@ and is flagged, rightly. Then it sends again, and every packet is received. But 
 skips all that it gets as logged already, counting it as `taken`. Status is clean. With LAG=1 it comes back.
 
 Cause: Attendant::stand_in_for (radio/correlator/attendant.cpp) trails by a fixed kTrail, and a receiver that is behind the log's end (Forwarder::catch_up) tells nobody."""
+# Bug: 735
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, DIES, RETURNS, ENDS = 500, 256, 2000, 9000, 21000
 lag = int(float(os.environ.get("LAG", 5)) * PER_SECOND)

@@ -4,9 +4,10 @@ it is dead". docs/sources.md: a source that ends before the run does "is started
 One antenna's recording is 0.4 s shorter than the run. While the attendant waits out the set time, the agent at the head of `control` is
 restarted. No attendant is ever started again, its last rounds are never flagged, and the run never ends, with no problem in status.
 Without the restart it ends by itself."""
+# Bug: 155
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 N = 3000
 with Lab() as c:

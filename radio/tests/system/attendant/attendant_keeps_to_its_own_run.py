@@ -11,10 +11,11 @@ Two subarrays, east and west, with a control feed each. West is submitted after 
 With CONTROL=1 west is submitted first, and all hold.
 
 Cause: ClusterFeeds::ask (radio/cli/cluster_feeds.cpp) sends a Request with no `run`, which to the coordinator is the latest."""
+# Bug: 720
 # Cases: MODE=missing, MODE=silent
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 MODE, FRAME = os.environ.get("MODE"), 128
 def samples(rounds): return b"\x01\x02" * (FRAME // 2) * rounds

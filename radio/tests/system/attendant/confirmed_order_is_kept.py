@@ -4,9 +4,10 @@
 The guide also says that a filter bank remembers 8,192 corrections that are still to come, but nothing enforces that. Here 8,192 lines of
 gains wait for a later round, as do two bandpasses of 4,096 channels. Then `correct ant1 from=R gain=0` is confirmed "from round R", with
 exit 0, and never takes effect: the antenna that sends rubbish keeps its full weight. Nothing says so, in `operate`, `status` or any log."""
+# Bug: 258
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 ROUNDS = 14000
 with Lab() as c:

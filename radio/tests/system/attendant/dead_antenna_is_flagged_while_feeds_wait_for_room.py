@@ -6,10 +6,11 @@ The graph stalls there, the other two feeds wait for it, and the attendant, whic
 It needs `unshare`, and mounts small file systems of its own.
 
 Cause: ClusterFeeds::report (radio/cli/cluster_feeds.cpp) counts a feed as held back only at a source's cap, and not at the limit of coordinator/runs/feed_limits.cpp."""
+# Bug: 734
 # Cores: 4
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 SIZE, N, SHORT, SILENT = 4096, 60000, 2000, 8

@@ -6,9 +6,10 @@ left alone, since its antenna may be silent".
 Two antennas have sources that print frames, at the default 4 KB and 20,000 rounds/s, with the guide's --flag-silent 15. One falls silent.
 The graph stalls, so the agent stops reading the other's source once that is 256 MiB ahead of the graph, which is 3.3 s. The attendant then
 no longer hears half the array, and stops counting. Each waits for the other, and the dead antenna is never flagged."""
+# Bug: 251
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 DIES, SILENT = 2000, 15
 with Lab() as c:

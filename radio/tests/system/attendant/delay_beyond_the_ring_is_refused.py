@@ -5,9 +5,10 @@ and in phase", and C7: an order is confirmed "with the round from which it holds
 The operator gives one antenna a delay that is within the stated range (1 s), but over `correlator --spare-delay`. `operate` says "ant1 is corrected" and
 exits 0. The antenna is not corrected: every one of its samples is thrown away from then on, and nothing says so. With DELAY=1e-6 it keeps its weight.
 The promise also holds if the order is refused."""
+# Bug: 510
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 with Lab() as c:
     first = design(c.graph, "--inputs", 2, "--bandwidth", 40.96e6, "--channels", 16, "--integration", 128, "--control"); c.run()

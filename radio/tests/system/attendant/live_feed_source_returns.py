@@ -5,9 +5,10 @@ when it sends again"; C8: it flags only a silent antenna. docs/sources.md gives 
 Three antennas have that source, and their frames come at the graph's rate. One cannot be started for a few seconds, and is flagged, rightly. Then it works again, and takes
 0.6 s to start. By then the flags are 0.6 s past {from}, and they go on at the same rate as it does. `feed` passes over every frame, says nothing, and never tells the attendant
 that it is there, as a source that prints does. Status is clean. With SPEED=2 it overtakes the flags, and is back."""
+# Bug: 606
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE = 500, 256
 DIGITISER = f"""

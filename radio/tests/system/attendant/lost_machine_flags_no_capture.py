@@ -6,10 +6,11 @@ Each source is `capture | tidelock receive --pcap /dev/stdin`, or with `vdif` it
 machine of one head is killed. The new source passes over what the log has, but tells nobody, and the attendant logs flags over rounds that the file has. With KILL=0 nothing is flagged.
 
 Cause: only `feed` and the agent's own pump report that they are catching up (SourceReport::is_catching_up)."""
+# Bug: 921
 # Cases: vdif
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, BEFORE = 500, 256, 30
 kind = "vdif" if "vdif" in sys.argv else "pcap"

@@ -6,9 +6,10 @@ Three antennas' sources print whole recordings, from a store that gives four tim
 killed. The source is started at the new head and prints all the while, but the agent needs 6 s to skip what the log has. The attendant sees only
 that nothing reaches the log, and logs flags over rounds that the recording has. The source is then refused, since the log has moved, and
 starts from round 0 again, so it never gets back: the rest of that antenna's night is flags. With KILL=0 nothing is flagged."""
+# Bug: 500
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, BEFORE = 500, 256, 24
 RECORDING = f"""

@@ -4,9 +4,10 @@
 As in 500, but each source is `recording | tidelock feed`, which is as safe to start again, since the head compares what it has already. After 24 s the machine of one head is
 killed. The new `feed` sends from round 0 all the while, at four times the graph's rate, but only a source that prints is reported as catching up. So the attendant logs flags
 over rounds that the recording has, and `feed` passes over them without a word. With KILL=0 nothing is flagged."""
+# Bug: 607
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, BEFORE = 500, 256, 24
 RECORDING = f"""

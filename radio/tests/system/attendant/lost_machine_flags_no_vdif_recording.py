@@ -7,9 +7,10 @@ The new `feed` passes over the samples before {from}, as it should, but tells no
 With KILL=0 nothing is flagged.
 
 Cause: feed.cpp reports only what has come out of the decoder (`reached`), which drops what is before --from."""
+# Bug: 730
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, BEFORE = 500, 256, 24
 if "play" in sys.argv:

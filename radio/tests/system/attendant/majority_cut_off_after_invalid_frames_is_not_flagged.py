@@ -6,10 +6,11 @@ The attendant takes the three for dead and logs flags in the place of their samp
 
 Cause: Attendant::observe sets was_flagged when status counts more rounds as flagged, and that count has those of `receive` too. So find_the_dead takes them for an attendant's.
 With `new` the attendant is started again meanwhile, too."""
+# Bug: 917
 # Cases: new
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, CUT, BACK, END = 100, 256, 500, 1200, 1700
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

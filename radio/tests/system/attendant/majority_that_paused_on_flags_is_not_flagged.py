@@ -7,9 +7,10 @@ With LAST=samples it waits for them.
 
 Cause: Attendant::find_the_dead (radio/correlator/attendant.cpp) takes one round of flags at a log's end for an earlier attendant's, even in an attendant that has
 watched the antenna send it."""
+# Bug: 835
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, CUT, BACK, END = 500, 256, 2000, 8000, 10000
 data = bytearray(b"\x05" * SIZE * END)

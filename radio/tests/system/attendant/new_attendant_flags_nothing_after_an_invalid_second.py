@@ -5,10 +5,11 @@ As in 917 `new`, three of five receivers are paused for 7 s, and the attendant i
 The attendant logs flags in the place of their samples. With RUN=20 it was 0.2 s, and with `old` the attendant stays: nothing is lost.
 
 Cause: Attendant::find_the_dead (radio/correlator/attendant.cpp) still cannot tell a receiver's flags from an attendant's."""
+# Bug: 988
 # Cases: old
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, CUT, BACK, END = 100, 256, 500, 1200, 1700
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

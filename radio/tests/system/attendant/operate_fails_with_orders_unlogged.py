@@ -3,9 +3,10 @@
 
 A run is stopped between two parts of a night. An order on standard input is then dropped, with exit 0 and not a word, and the resumed run
 does not obey it. The same order in --orders FILE gives exit 1 and "not every order was logged"."""
+# Bug: 255
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 with Lab() as c:
     first_slice = design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--control"); c.cluster(3)

@@ -6,10 +6,11 @@ Three antennas have `my-generator --first {from}` as their source, which takes 0
 few seconds, so its antenna is flagged, rightly. Then it works again, and prints the right frames from {from} each time that it is started. But
 the attendant has logged more flags by then, so the agent refuses it ("did not follow on from the log's end"), kills it and starts it again, for ever.
 With OUTAGE=0 it is killed just the same, but is back before it is flagged."""
+# Bug: 501
 # Cases: feed
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE = 500, 256
 PACED = "while [ $(head -c 25600 | tee /dev/fd/4 | wc -c) -gt 0 ]; do sleep 0.1; done 4>&1"  # At twice the graph's rate.

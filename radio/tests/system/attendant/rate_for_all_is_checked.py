@@ -5,9 +5,10 @@ ant0's signal is late by 1e-7 s more in each second than ant1's, which at 22 GHz
 `correct all ... rate=1e-7` and then `correct ant1 delay=0` come to the same, and both are confirmed. With RATE=1e-9 under 1% is lost.
 
 Cause: parse_correction (radio/correlator/order.cpp) returns for `all` before check_fringes, and a later `delay` for one antenna puts its rate back to 0."""
+# Bug: 723
 import cmath, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, BAND, SKY, CHANNELS, LENGTH = float(os.environ.get("RATE", 1e-7)), 128e3, 22e9, 16, 128
 with Lab() as c:

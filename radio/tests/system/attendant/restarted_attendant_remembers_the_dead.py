@@ -6,9 +6,10 @@ Of five antennas two die, and later a third. Each is flagged, and the night goes
 under half, and never flags the others again. The output stands still for good under a clean status. With KILL=0 it goes on.
 
 Cause: Attendant::array_is_heard (radio/correlator/attendant.cpp) leaves out those that it stands in for, and a new attendant does not know which they were."""
+# Bug: 800
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, DIE_AT = 500, 256, (10**9, 10**9, 1000, 1000, 7000)
 def antennas():

@@ -6,10 +6,11 @@ fell silent early in that file. Its source reads on to the file's end, which tak
 so the antenna is never flagged, and the run stands for good. With TAIL=0 that source's file ends with its antenna's last packet, and the run is done.
 
 Cause: Sources::note_failure (src/agent/sources/sources.cpp) learns where a source fell short from is_at(), which is forgotten a second after the source has last moved on."""
+# Bug: 981
 # Cases: pcap
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, DIES, TOTAL, LIMIT = 100, 256, 1000, 4000, 15
 kind = "pcap" if "pcap" in sys.argv else "vdif"

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """The other side of bug 500. A recording that is shorter than the run is played again and again, each time for longer than the pause between.
 Its antenna has nothing more, so it must be flagged, and the run must end."""
+# Bug: 500
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 with Lab() as c:
     script = c.root / "recording.sh"

@@ -5,10 +5,11 @@ As in 917 `new`: three of five receivers are paused just after one invalid frame
 their samples. With RETAIN=100000 nothing is lost.
 
 Cause: Antenna::is_dead (radio/correlator/attendant.hpp) takes a round that has been trimmed for one that was flags."""
+# Bug: 927
 # Cases: RETAIN=100000
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, SIZE, CUT, BACK, END = 100, 256, 500, 1200, 1700
 retain, is_trimmed = int(os.environ.get("RETAIN", 0)), False

@@ -7,11 +7,12 @@ With CONTROL=1 both paths take 0.6 s, and all are logged.
 
 Cause: the stream is 0.55 s ahead of where it was, which Sequencer::has_jumped takes for a jump. A live receiver is saved by UTC (is_on_time), but receive.cpp sets
 no origin for a capture, though that has the UTC of each packet's arrival. Nor does report_end make anything of a capture that was mostly left out."""
+# Bug: 786
 # Cases: until
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -6,10 +6,11 @@ A capture has 6,000 packets, in order, with none missing. The clock of the host 
 
 Cause: Capture::next (radio/cli/capture.cpp) gives the file's times as they are, though the Sequencer needs times that never go back, as UdpListener::read makes them.
 It drops the first packet after the step as a stray, and then takes the rest for a jump."""
+# Bug: 922
 # Cases: until
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL, STEP = 100, 6000, float(os.environ.get("STEP", 1))
 def record(n):

@@ -5,10 +5,11 @@ A capture was made on two interfaces, and its writer took 100 ms from each in tu
 then a packet is overtaken by the next, by 1 ms. `receive --pcap --port` logs flags for some of those, for good, and exits 0. With `alone` the other interface is left out, and all are logged.
 
 Cause: Capture::next (radio/cli/capture.cpp) takes each turn to the other interface for a clock that was set back, whatever port the packet is for. So the stream's time leaps 100 ms at each turn."""
+# Bug: 982
 # Cases: alone
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL, TURN, chance = 1000, 20000, 100, random.Random(1)
 def record(slot, n, port):

@@ -5,10 +5,11 @@ A capture has one stream with nothing missing. Its host's clock is set back by 5
 with exit 0. With `steady` the clock is not set, and with `unturned` the address stays: all is logged.
 
 Cause: Receiver::steadied (radio/packets/receiver.hpp) keeps a clock for each Signature, destination included, and a new one knows nothing of the step."""
+# Bug: 932
 # Cases: steady, unturned
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

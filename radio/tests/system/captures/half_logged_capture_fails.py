@@ -5,10 +5,11 @@ The run is stopped while `receive --pcap` is reading a capture. It exits 0 with 
 With `undisturbed` all is logged.
 
 Cause: receive() (radio/cli/receive.cpp) returns 0 whenever the run has ended, unless it has failed."""
+# Bug: 923
 # Cases: undisturbed
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 120000
 def record(n):

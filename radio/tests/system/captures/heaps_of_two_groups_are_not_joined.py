@@ -6,9 +6,10 @@ and `receive --pcap --polarisation 0` takes one. Where the second stream's packe
 as this one's samples, with nothing flagged. With PORTS=2 the groups have different ports, and all is right.
 
 Cause: HeapAssembler::take (radio/packets/spead.cpp) knows a heap by sender, port, counter and size. The group is not in a Datagram."""
+# Bug: 728
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 HEAPS, SAMPLES, PORTS = 200, F, int(os.environ.get("PORTS", 1))  # A heap is a round.
 def packet(heap, polarisation, half):

@@ -4,10 +4,11 @@
 `receive --pcap` gets SIGTERM part of the way through. It exits 0 with most of the capture unread, so `receive --pcap f && rm f` loses it. With `undisturbed` all is logged.
 
 Cause: is_all_logged (radio/cli/receive.cpp) goes by Intake::ended, which a signal sets too."""
+# Bug: 989
 # Cases: undisturbed
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 120000
 def record(n):

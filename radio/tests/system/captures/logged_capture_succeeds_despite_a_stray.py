@@ -5,10 +5,11 @@ A capture has one packet with a stamp from the future. It is logged, with exit 0
 With `until` the second command has `--until 1500`, and flags nothing. With CONTROL=1 there is no such packet.
 
 Cause: Sequencer::has_only_repeats() counts the stray among `later_`."""
+# Bug: 951
 # Cases: until
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

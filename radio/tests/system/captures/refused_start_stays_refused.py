@@ -8,9 +8,10 @@ the wider the window: 3.6 s for each hour.
 
 Cause: the allowance for drift in Sequencer::seconds_ahead (radio/packets/sequencer.cpp) grows by a thousandth of the time since the first packet, and has_jumped
 remembers refused stamps, so that they cannot grow into it, only `if (has_flowed_)`."""
+# Bug: 781
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -6,9 +6,10 @@ A capture of 1,000 rounds is logged. The same command is then given with `--unti
 was killed among its flags. It exits 0, and flags nothing: the feed stays at 1,000. With CONTROL=1 the first is left out, and the feed gets to 1,500.
 
 Cause: Intake::read_capture (radio/cli/intake.cpp) flags up to `until` only if this process has taken a packet, and report_end takes packets `before` for success."""
+# Bug: 779
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

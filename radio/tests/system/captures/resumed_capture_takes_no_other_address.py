@@ -6,10 +6,11 @@ that is 0.1 s shorter. The same command, with no end, passes a thousand packets 
 With CONTROL=whole there is one run, which keeps to group 1. With CONTROL=early group 2 begins among the logged rounds.
 
 Cause: note_passed_stream and `was_another` (radio/packets/sequencer.cpp) go by anywhere(signature), which leaves out the address and the port."""
+# Bug: 998
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, CONTROL = 500, os.environ.get("CONTROL")
 def record(n, group, delay):

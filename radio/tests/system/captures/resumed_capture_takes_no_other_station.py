@@ -10,10 +10,11 @@ With CONTROL=1 the capture is logged in one go, and all is of one station; the l
 
 Cause: Sequencer::add (radio/packets/sequencer.cpp) notes no candidate for a packet that it counts as `before`, and release_or_drop_first lets a packet that
 begins at or before the backlog's end through at once, with no witness. So is_ambiguous() guards only a receiver that begins with a gap."""
+# Bug: 778
 # Cases: ports, live
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

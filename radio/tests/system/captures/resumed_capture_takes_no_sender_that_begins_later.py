@@ -6,9 +6,10 @@ A capture has two hosts that give one station number and different samples. The 
 With CONTROL=whole there is one run, which keeps to host 1. With CONTROL=early host 2 begins among the logged rounds, and the capture is refused.
 
 Cause: `was_another` in Sequencer::release_or_drop_first compares only the station, though note_passed_stream tells streams apart by their sender too."""
+# Bug: 995
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, CONTROL = 500, os.environ.get("CONTROL")
 def record(n, host, delay):

@@ -6,10 +6,11 @@ A capture has two stations, and the first run rightly keeps to station 1. The sa
   again     The first run logged all, and station 2 goes on a little longer than station 1. With CONTROL=1 they end together.
 
 Cause: packets that are `before` never become candidates (Sequencer::add). `passes_alone_` is false, but that only makes the first packet wait for `--patience`."""
+# Bug: 946
 # Cases: again
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -8,10 +8,11 @@ rounds that are logged, then logs station 2, and exits 0.
 With CONTROL=1 station 2 begins among the logged rounds, and the capture is refused.
 
 Cause: Sequencer::note_passed_stream refuses only if two streams have been passed. One that has been passed alone is no candidate, and `passing_` only shortens its own wait."""
+# Bug: 884
 # Cases: again
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -6,10 +6,11 @@ the options as in the guide's example (no time of round 0). Both exit 0. But eac
 seconds as "logged already", and the rest is acknowledged two seconds early, for good. That is so for SPEAD into a correlator, whose start is known, and for
 VDIF into a graph of one's own (case vdif). `feed --vdif --from N` does the same with two recordings (case feed).
 With ORIGIN=1 the origin is given, and all is right. The promise also holds if the second command refuses."""
+# Bug: 505
 # Cases: vdif, feed
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 case = sys.argv[1] if sys.argv[1:] else "spead"

@@ -6,10 +6,11 @@ A capture's clock is 0.9 s ahead of its packets, all night. With no outage, 100 
 With CONTROL=1 the capture's clock is right, and just those packets are flagged.
 
 Cause: a capture now has an origin (PacketFlags::make_receiver), so Sequencer::is_on_time vouches for any jump that stays behind the capture's own clock."""
+# Bug: 952
 # Cases: tai
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -8,10 +8,11 @@ A night's first file is logged. The second follows on exactly, and has every pac
 Each exits 0. With CONTROL=1 the other station begins 0.2 s later, and all is right.
 
 Cause: the first packet now waits (Sequencer::awaits_other_streams), so is_ambiguous() drops both streams. Once a candidate has expired the other is taken, and what was dropped is flagged."""
+# Bug: 945
 # Cases: longer, outlasts
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

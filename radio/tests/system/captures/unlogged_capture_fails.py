@@ -7,10 +7,11 @@
 With CONTROL=1 the files are given in order, or the feed is empty.
 
 Cause: Intake::report_end (radio/cli/intake.cpp) takes any packet `before` the feed's end, with any round in the feed, for "all is logged"."""
+# Bug: 787
 # Cases: night
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

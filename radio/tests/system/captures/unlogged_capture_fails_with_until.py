@@ -5,9 +5,10 @@ The two files of a night are given in order, by one command with `--until 2000`.
 With CONTROL=1 the second is given without `--until`, and exits 1.
 
 Cause: with the feed at `--until`, Sequencer::done() holds at once. So Intake::read_capture reads no packet, and there is nothing for check_repeats to look up."""
+# Bug: 949
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

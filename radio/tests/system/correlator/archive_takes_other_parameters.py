@@ -8,7 +8,8 @@ With the argument `plain` the graph has no `graph_checksum`, as an earlier relea
 
 Cause: since 722 the label's first state and its every frame have a checksum of all the nodes' parameters (graph/graph_file.cpp, fill_in_checksum),
 and cli/archive/archive_options.cpp fills it in anew for the other graph."""
-from lab import *
+# Bug: 826
+from support.lab import *
 
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")

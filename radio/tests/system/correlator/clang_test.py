@@ -5,12 +5,12 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from support import ROOT
+from radio_support.scratch import ROOT
 
 
 class Clang(unittest.TestCase):
     def test_clang_gives_the_same_bits(self):
-        sources = [*(ROOT / "radio/stages").rglob("*.cpp"), ROOT / "radio/tests/same_bits_test.cpp"]
+        sources = [*(ROOT / "radio/stages").rglob("*.cpp"), ROOT / "radio/tests/unit/same_bits_test.cpp"]
         with tempfile.TemporaryDirectory() as folder:
             program = Path(folder) / "same_bits"
             subprocess.run(["clang++", "-std=c++20", "-O3", "-march=native", "-ffp-contract=off", f"-I{ROOT}/include",

@@ -5,9 +5,10 @@ clipped more than 1 value in 64."
 That holds only for 8 bits. Two antennas record a source in VDIF of 4 bits. From the third integration on, a transmitter at one of them
 makes its digitiser clip two values in three. The source then has a third of its flux in the channels far from the transmitter, at full
 weight, and nothing is counted as saturated. SPEAD with --shift 3 or 4 has the same fault."""
+# Bug: 256
 import cmath, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 CHANNELS, LENGTH, RATE, SAMPLES = 32, 64, 64000, 1000  # The last is for each VDIF frame.
 TOTAL, chance = 4 * LENGTH * 16 * CHANNELS // SAMPLES * SAMPLES + SAMPLES, random.Random(1)

@@ -8,8 +8,8 @@ from casacore.measures import measures
 from casacore.quanta import quantity
 from casacore.tables import table
 
-from support import Scratch, attempt, frames_of, tidelock
-from textbook import LIGHT_SPEED, Array
+from radio_support.scratch import Scratch, attempt, frames_of, tidelock
+from radio_support.textbook import LIGHT_SPEED, Array
 
 CHANNELS, INTEGRATION = 16, 512
 COUNT = 3 * INTEGRATION * 16 * CHANNELS

@@ -4,9 +4,10 @@ phase", and the rate is "counted from round `from`" (radio/stages/correction.hpp
 
 Two antennas at one place hear a source, one of them later by 1e-9 s each second from round 0, and the order says just that. The visibility
 should then have no phase. With the narrow channels of the guide's example it has 50 degrees, and more or less with another --spare-delay."""
+# Bug: 257
 import cmath, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 FREQUENCY, BANDWIDTH, CHANNELS, LENGTH, RATE = 22.235e9, 4.096e6, 4096, 8, 1e-9
 with Lab() as c:

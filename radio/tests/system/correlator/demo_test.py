@@ -5,7 +5,7 @@ import unittest
 import numpy as np
 from casacore.tables import table, taql
 
-from support import PROGRAM, Scratch
+from radio_support.scratch import PROGRAM, Scratch
 
 
 class Demo(Scratch):

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import unittest
 
-from support import BUILD, ROOT, Scratch
+from radio_support.scratch import BUILD, ROOT, Scratch
 
 
 class Discovery(Scratch):

@@ -5,8 +5,8 @@ import unittest
 import numpy as np
 from casacore.tables import taql
 
-from support import Scratch, attempt, frames_of, tidelock
-from textbook import Array, voltages
+from radio_support.scratch import Scratch, attempt, frames_of, tidelock
+from radio_support.textbook import Array, voltages
 
 CENTRE, FREQUENCY, BANDWIDTH, CHANNELS, INTEGRATION = (215, -20), 22.235e9, 256e3, 256, 16
 

@@ -10,7 +10,8 @@ use, and both say identical.
 
 Cause: graph/graph_file.cpp, fill_in_checksum (722), sums every parameter that a stage declares and [defaults.params] has. So the
 checksum, which the label puts in every frame, depends on the stages' code and not only on the file."""
-from lab import *
+# Bug: 820
+from support.lab import *
 
 STAGE = """#include <cstring>
 #include <tidelock/stage.hpp>

@@ -5,9 +5,10 @@
 that had been written ("mismatch in #row"). With `--retain` the set may have been their only copy. With CONTROL=1 its input is closed instead, and every set is sound.
 
 Cause: write_set (radio/ms/commands.cpp) leaves SIGINT and SIGTERM to kill it, also in the middle of MeasurementSet::note's flush, which rewrites several files in turn."""
+# Bug: 785
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 try: from casacore.tables import table
 except ImportError: sys.exit(77)
 

@@ -8,10 +8,11 @@ With EDIT=none both files are written by `correlator`, and it is refused.
 
 Cause: a label carries the parameter `design`, which `correlator` worked out once from the text (graph_writer.cpp, add_label), and nothing ever checks it against
 the settings that the stages really have."""
+# Bug: 722
 # Cases: EDIT=frequency, EDIT=position, EDIT=links
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 EDIT = os.environ.get("EDIT", "start")
 OPTIONS = ["--inputs", 3, "--channels", 16, "--integration", 64, "--simulate"]

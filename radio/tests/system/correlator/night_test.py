@@ -8,8 +8,8 @@ import unittest
 import numpy as np
 from casacore.tables import table, taql
 
-from support import PROGRAM, Scratch, attempt, named, tidelock
-from textbook import Array
+from radio_support.scratch import PROGRAM, Scratch, attempt, named, tidelock
+from radio_support.textbook import Array
 
 RATE = 500
 FRAME = 512

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import numpy as np
 
-from support import PROGRAM, Run, attempt, tidelock
-from textbook import Array
+from radio_support.scratch import PROGRAM, Run, attempt, tidelock
+from radio_support.textbook import Array
 
 RATE = 1_024_000  # Real samples a second: 1,000 rounds of 1,024.
 ROUND = 1024

@@ -3,9 +3,10 @@
 
 A correlator is told to flag an antenna, and a later span is replayed through a finer graph, which is handed that order. That replay is audited and replayed with
 --other-code, which is the same code. Its parameters were read from the text again, and the order was forgotten."""
+# Bug: 796
 import sys
 sys.dont_write_bytecode = True
-from recovery_lab import *
+from support.lab import *
 
 DESIGN = ["correlator", "--inputs", 2, "--channels", 8, "--bandwidth", 256e3, "--radius", 20, "--simulate", "--control", "--integration"]
 with Lab() as c:

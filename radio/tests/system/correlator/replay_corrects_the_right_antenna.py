@@ -5,9 +5,10 @@ cannot be done, `replay` refuses", as it does when "the new layout numbers the a
 It refuses only if such a correction came before the span's checkpoint. From round 0 (which the same table gives as the remedy for its
 other refusals), or if the order lies inside the span, it exits 0 and applies the correction to another antenna: here the operator flags
 `a`, which sends rubbish, and the replay flags the good `b` and keeps `a` at full weight."""
+# Bug: 250
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 ROUNDS, LENGTH, ARRAY = 4000, 128, ("--bandwidth", 64000, "--channels", 8, "--control")
 PLACES = {"a": "0 0 0", "b": "300 0 0", "c": "0 200 0"}

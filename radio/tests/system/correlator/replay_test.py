@@ -5,7 +5,7 @@ import unittest
 import numpy as np
 from casacore.tables import table, taql
 
-from support import Scratch, attempt, named, tidelock
+from radio_support.scratch import Scratch, attempt, named, tidelock
 
 ARRAY = "--site=-30.7,21.4 --frequency 1.4e9 --bandwidth 64000 --channels 8 --control".split()
 SPAN = "--from", 3000, "--to", 3800

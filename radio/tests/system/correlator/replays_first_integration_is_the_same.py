@@ -5,9 +5,10 @@ round 0."
 Not if that integration begins at the checkpoint's cut, as it does whenever the checkpoints' stride is a multiple of the integration, or
 within the filter banks' delay after it. Their rings start empty, so its first spectra are flagged, yet the label calls it a sound integration of
 the scan. Its sums and weights are true to each other, but they are other bytes than from round 0."""
+# Bug: 259
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 ARRAY, ROUNDS, LENGTH = ("--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--control"), 4000, 24
 with Lab() as c:

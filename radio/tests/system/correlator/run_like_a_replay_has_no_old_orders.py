@@ -8,7 +8,8 @@ that archive says "different". With the argument `file` the finer graph is submi
 
 Cause: a replay's graph has the earlier orders as parameters, which are not in its text (cli/archive/rerun_on_cluster.cpp, graph_from).
 cli/observe/submit.cpp, copy_of_run, copies them, while an archive has only the text."""
-from recovery_lab import *
+# Bug: 825
+from support.lab import *
 
 DESIGN = ["correlator", "--inputs", 2, "--channels", 8, "--bandwidth", 256e3, "--radius", 20, "--simulate", "--control", "--integration"]
 with Lab() as c:

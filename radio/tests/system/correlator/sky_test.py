@@ -7,8 +7,8 @@ import unittest
 import numpy as np
 from casacore.tables import table, taql
 
-from support import Scratch, attempt, frames_of
-from textbook import LIGHT_SPEED, Array
+from radio_support.scratch import Scratch, attempt, frames_of
+from radio_support.textbook import LIGHT_SPEED, Array
 
 
 class Recorded(Scratch):

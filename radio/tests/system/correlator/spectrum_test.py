@@ -9,7 +9,7 @@ import urllib.request
 
 import numpy as np
 
-from support import PROGRAM, Scratch, eventually, tidelock
+from radio_support.scratch import PROGRAM, Scratch, eventually, tidelock
 
 
 def get(url, **headers):

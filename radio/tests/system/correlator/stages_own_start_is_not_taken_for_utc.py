@@ -6,9 +6,10 @@ The run has --retain. `pin --from TIME --to TIME` exits 0, and `read --from TIME
 The rounds of that time are deleted. With PARAM=first, the same stage with another name for its parameter, they are kept and read.
 
 Cause: start_time_of (src/graph/graph.cpp) takes the first integer named `start` of any node, whatever the stage means by it, and not the graph's own."""
+# Bug: 721
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PARAM = os.environ.get("PARAM", "start")
 STAGE = '''#include <algorithm>

@@ -5,8 +5,8 @@ import unittest
 import numpy as np
 from casacore.tables import table
 
-from support import Scratch, tidelock
-from textbook import LIGHT_SPEED, Array, voltages
+from radio_support.scratch import Scratch, tidelock
+from radio_support.textbook import LIGHT_SPEED, Array, voltages
 
 CENTRE = (170, -50)
 SOURCES = [(170.5, -49.8, 0.3), (168.7, -50.7, 0.15), (171.1, -51.2, 0.06), (169.2, -48.9, 0.1)]

@@ -6,8 +6,8 @@ import unittest
 
 import numpy as np
 
-from support import BUILD, ROOT, Scratch, attempt, tidelock
-from textbook import Array
+from radio_support.scratch import BUILD, ROOT, Scratch, attempt, tidelock
+from radio_support.textbook import Array
 
 sys.path.insert(0, str(BUILD / "python"))
 from tidelock import BadInput, build_plugin, radio  # noqa: E402

@@ -5,9 +5,10 @@ SECURITY.md: only "whoever can send from a digitiser's address, or is there befo
 Stations 1 and 2 reach the same port from different addresses. The receiver follows station 1, which came first. Then station 1 is silent for
 1.5 s. The receiver changes over to station 2 for good: its samples go into the feed as station 1's, at full weight, and when station 1
 returns it is that one which is dropped. The only line printed is for the missing second, and there is no option that names the station."""
+# Bug: 254
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, DIES, RETURNS, ENDS = 500, 256, 1000, 1750, 4000
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as two:

@@ -5,9 +5,10 @@ gives them all", and `stale` is in that table.
 A digitiser restarts, and its time stamps step back by an hour. `receive` drops every packet from then on and says nothing, so the agent's
 log and `status` have nothing to show for a receiver that the cluster started, and with --flag-silent the antenna is called silent. A
 MeerKAT stream does the same by itself 2^47 samples after round 0, which is 22.8 hours, though the delay model lasts 7 days."""
+# Bug: 253
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

@@ -5,10 +5,11 @@ The true stream is logged from round 0 for 0.4 s, and has an outage of 1.6 s. An
 other 28 s are left out, with exit 0. With `longer` the true stream had lasted 0.6 s, and with `alone` there is no other station: all is right.
 
 Cause: Sequencer::forget_a_mere_burst (radio/packets/sequencer.cpp) gives up a stream whose samples are logged, and never turns back to it."""
+# Bug: 930
 # Cases: longer, alone
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

@@ -6,9 +6,10 @@ Its packets are counted as foreign, but station 1's are now logged as flags, for
 With OPTION="--station 1" the stream is named.
 
 Cause: VdifDepacketiser::take decodes every packet with one VdifDecoder before the sequencer judges it, and is_overloaded now remembers the last 1,024 values."""
+# Bug: 830
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 WIDTH, SAMPLES, ALONE, TOTAL, chance = 512, 8, 1280, 3840, random.Random(1)
 def packet(n, station, sigma):

@@ -5,10 +5,11 @@ As in 994, but while they are muted both polarisations give a constant complex s
 The feed's own then misses 2 s, in which the other has samples. Those are logged in its place, with exit 0. With `zeros` it is as in 994, and they are flagged.
 
 Cause: varies() (radio/packets/rivals.cpp) takes any two bytes that differ for samples of the sky, and one such packet proves for good that two streams are one."""
+# Bug: 912
 # Cases: ramp, zeros
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 IDLE = bytes(F) if "zeros" in sys.argv else bytes(n % 64 for n in range(F)) if "ramp" in sys.argv else b"\x00\xff" * (F // 2)

@@ -4,10 +4,11 @@
 As in 931, but the first polarisation is silent for 9 s, which is over half of `--hold`. The second's samples are logged in its place until it returns, with exit 0. With `whole` there is no gap, and all is right.
 
 Cause: Sequencer::release_or_drop_first (radio/packets/sequencer.cpp) lets a stream stand in that was never compared."""
+# Bug: 992
 # Cases: whole
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

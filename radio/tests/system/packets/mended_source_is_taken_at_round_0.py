@@ -7,9 +7,10 @@ a little over --max-gap (here 2 s, and --hold 2) after the start. The receivers 
 With `unaided` the same command begins to work at the same moment, with no second submission, and the night goes on.
 
 Cause: expect_stream (radio/cli/receive.cpp) believes UTC at round 0 only if the start is not before `submitted_at`, which every resumption sets anew."""
+# Bug: 731
 import calendar, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND = 500
 if not os.environ.get("OWN_NETWORK"): os.execvpe("unshare", ["unshare", "-n", sys.executable, __file__, *sys.argv[1:]], os.environ | {"OWN_NETWORK": "1"})

@@ -2,9 +2,10 @@
 """A wrong answer. O9: a missing packet is flagged.
 
 As in 992, but both polarisations are muted at first, and so agree. The feed's own then misses 2 s, in which the other has samples. Those are logged in its place."""
+# Bug: 994
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

@@ -3,9 +3,10 @@
 
 Two stations reach one port, and the receiver follows the first. It is killed and started again. The new one took whichever station's
 packet came first, and logged that station's samples as the other's."""
+# Bug: 365
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

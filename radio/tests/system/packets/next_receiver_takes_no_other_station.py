@@ -5,9 +5,10 @@ The user's order: killing or restarting a node "may cost time, but never a right
 Station 1 supplies the feed, through a source of the cluster. Station 2 later begins to send to the same port, and is rightly left out. Then the head's
 machine is killed. The receiver at the next head keeps to whichever stream it hears first, which is station 2's. From then on that is logged as this antenna
 at full weight, station 1 is dropped, and status has no problem with the feed. With KILL=0 the feed has only station 1."""
+# Bug: 504
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as two:

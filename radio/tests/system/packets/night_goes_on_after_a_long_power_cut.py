@@ -6,9 +6,10 @@ The cluster starts its own receivers, and the digitisers never stop. All machine
 `early`, since it is more than --max-gap and --hold after the log's end, so nothing is logged and --flag-silent cannot help. They come round
 by 1% of the time that passes: after a cut of 5 minutes, in over 6 hours. docs/sources.md names the limit, but the guide's commands have it.
 With --standby, as here, `status` lists no problem either, though it should show what a source that supplies nothing last said."""
+# Bug: 262
 import calendar, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, OFF = 500, 75
 if not os.environ.get("OWN_NETWORK"): os.execvpe("unshare", ["unshare", "-n", sys.executable, __file__], os.environ | {"OWN_NETWORK": "1"})

@@ -2,10 +2,11 @@
 """O9: a feed has its antenna's samples. Nine packets of another station come first, and a second later the antenna's stream begins. The nine are logged, and the stream is left out.
 
 With OPTIONS="--station 1" all is right."""
+# Bug: 840
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

@@ -5,10 +5,11 @@ A capture has one digitiser's one stream, with nothing missing, and --sender, --
 With `both` every packet goes to two addresses, as for a receiver and its standby, and the capture begins 0.2 s late: nothing is logged, and no option can choose. With `alone` there is one address.
 
 Cause: a VDIF Signature (radio/packets/vdif_packets.cpp) has the destination, whether or not the samples differ."""
+# Bug: 987
 # Cases: both, alone
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL, SAMPLES = 100, 3000, b"\x05" * (F - 1) + b"\x07"
 def record(n, host):

@@ -5,10 +5,11 @@ A stream is turned to another address after 5 s, as in 987. Its sender's second 
 the second's samples are logged, and the first's, which all come, are left out as stale, with exit 0. With `unturned` the address stays, and with `alone` there is no second: all is right.
 
 Cause: Sequencer::release (radio/packets/sequencer.cpp) keeps the first destination as the feed's own for good. Once that is silent, Rivals has nothing to compare any other stream with."""
+# Bug: 991
 # Cases: unturned, alone
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

@@ -5,9 +5,10 @@ with its host's clock to within --max-gap".
 The graph is one's own, and the digitiser sends real VDIF samples, as VLBI back ends do, at the --sample-rate given, with stamps that are exactly UTC.
 There is no receiver for 30 s (with --max-gap 3; by default it takes over two minutes). The next one refuses the true packets as `early` for nearly as long
 again, and they are logged as flags. With COMPLEX=1 the same bytes are complex samples at half the rate, and nothing is lost."""
+# Bug: 502
 import calendar, sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 COMPLEX = int(os.environ.get("COMPLEX", 0))
 

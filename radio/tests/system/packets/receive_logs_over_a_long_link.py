@@ -5,9 +5,10 @@ docs/promises.md: none of the promises "depends on anything happening in time".
 A receiver stands at a distant station, 280 ms there and back, as from Australia to Europe. `feed` works over that link. `receive` never logs
 a round: before it flags the time up to its first packet, it waits for two answers from the log's head within 500 ms of each other, and it
 asks only 250 ms after the last answer. So with any head that takes over 250 ms to answer, it waits for ever, and overflows."""
+# Bug: 261
 import collections, fcntl, select, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 ONE_WAY, PER_SECOND, SECONDS_SENT = .14, 500, 20
 if not os.environ.get("OWN_NETWORK"): os.execvpe("unshare", ["unshare", "-n", sys.executable, __file__], os.environ | {"OWN_NETWORK": "1"})

@@ -11,8 +11,8 @@ import unittest
 from pathlib import Path
 
 import numpy as np
-from packets import FIRST_SAMPLE, HEAP, START, meerkat, pcap, spead, vdif
-from support import PATIENCE_S, PROGRAM, Run, attempt, named, tidelock
+from radio_support.packets import FIRST_SAMPLE, HEAP, START, meerkat, pcap, spead, vdif
+from radio_support.scratch import PATIENCE_S, PROGRAM, Run, attempt, named, tidelock
 
 FRAME = 1024
 FLAGGED = b"\x80" * FRAME

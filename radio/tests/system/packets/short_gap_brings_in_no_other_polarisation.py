@@ -5,10 +5,11 @@ As in 918, a digitiser sends two polarisations to two groups. The second is swit
 are logged, and the first's, which all come, are left out as foreign, with exit 0. With `whole` the first has no gap, and all is right.
 
 Cause: Sequencer::release (radio/packets/sequencer.cpp) makes a stand-in that was never compared the feed's own stream. The true one is then proved to be its rival."""
+# Bug: 931
 # Cases: whole
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, station=1, group=1):

@@ -5,9 +5,10 @@ As in 834, two receivers get one stream, and one gets it a second later and miss
 with a clean frame between the bursts. The antenna is never silent. The slow receiver logs flags beyond the log's end, in the place of true samples that both receive. With LAG=0 none is lost.
 
 Cause: Forwarder::show_life (radio/packets/forwarder.cpp) takes eight looks at flags for the attendant's work, whoever logged them."""
+# Bug: 919
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL, SIZE, HELD = 20, 500, 2048, 14  # The fast one's path holds each clean frame up for so many rounds, which leaves time for the harm.
 lag, chance = int(float(os.environ.get("LAG", 1)) * RATE), random.Random(1)

@@ -5,9 +5,10 @@ Two receivers get one stream. One gets it a second later, and misses one early p
 receiver sees that the log ends in flags, and logs a round of flags beyond it, in the place of true samples that both go on to receive. With LAG=0 none is lost.
 
 Cause: Forwarder::show_life (radio/packets/forwarder.cpp) takes any round of flags at the log's end for the attendant's."""
+# Bug: 834
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL, SIZE = 20, 500, 2048
 lag, chance = int(float(os.environ.get("LAG", 1)) * RATE), random.Random(1)

@@ -3,9 +3,10 @@
 
 The packets have 64 values each, as one channel of a VDIF thread with many channels may. The cluster is paused for 5 s, and --hold is the
 default 10 s. Half of those 5 s are flagged, since the receiver charges every packet as at least 256 bytes, and so holds only 2.5 s."""
+# Bug: 263
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, PAUSED, GOES_ON, LAST = 2000, 64, 2000, 12000, 16000
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

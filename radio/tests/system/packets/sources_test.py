@@ -7,7 +7,7 @@ import time
 import unittest
 
 from receive_test import FLAGGED, FRAME, GRAPH, PER_SECOND, VDIF, Case, frame, packet
-from support import Run, named, tidelock
+from radio_support.scratch import Run, named, tidelock
 
 
 class Receivers(Case):

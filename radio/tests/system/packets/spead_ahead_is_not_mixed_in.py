@@ -6,10 +6,11 @@ Yet about a hundred of its heaps are logged in the place of the first's, which a
 
 Cause: a heap to another address is released after `--patience` unless it is proved a rival (Sequencer::is_foreign, release_or_drop_first). The proof takes four comparisons, each as long as the lead,
 and for SPEAD a difference that has been seen (Rivals::doubts) does not count meanwhile."""
+# Bug: 948
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -6,9 +6,10 @@ One host sends two SPEAD streams with one digitiser's number and other samples t
 With CONTROL=1 the second has another digitiser's number, and the lost packets are flagged.
 
 Cause: MeerkatDepacketiser::take (radio/packets/meerkat.cpp) leaves the destination and the port out of the signature, so the comparison of 918 and 987 is never made."""
+# Bug: 782
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

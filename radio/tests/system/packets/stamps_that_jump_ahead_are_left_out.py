@@ -6,9 +6,10 @@ A digitiser sends without a break, but for 3 s its stamps are 2 s too high. By t
 only delays those packets by 2 s: all are then logged, 2 s late and at full weight, and none is counted as early. When the stamps are right
 again, 2 s of true packets are dropped as stale. All that `receive` says is that packets are missing, though none was. Any step up to --hold
 is believed so, and a larger one that lasts is believed after 100 times its length."""
+# Bug: 260
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, FIRST, END, STEP, LAST = 500, 256, 1000, 2500, 1000, 4500
 payload = lambda index: bytes([index % 100, index // 100]) * (SIZE // 2)

@@ -5,9 +5,10 @@ other samples are both flagged".
 Of a stream of 500 packets a second, one has a flipped bit in its frame number, which puts it 32 packets ahead. That is more than --patience, but within the 64 packets that
 are not `far`, so it is neither swept away nor met by its twin: it waits until the stream comes up to it, and is logged there at full weight. The true packet is dropped as
 stale. With BIT=7 (128 ahead) or BIT=3 nothing wrong is logged."""
+# Bug: 604
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 DAMAGED, bit = (1000, 1500, 2000), 1 << int(os.environ.get("BIT", 5))
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

@@ -6,10 +6,11 @@ The digitiser's stamps are exactly UTC, and never jump. For 25 s the path to the
 is behind). Then the queue is lost, as when the link or the relay is reset, and packets arrive on time again. Only 0.6 s of them are missing. But the receiver
 takes every later packet for `early`, for ever, and nothing restarts it. Case start: only the receiver's very first packets are late, and the rest of that queue is lost.
 With QUEUE=0 the same packets are lost, but none is late, and it goes on."""
+# Bug: 508
 # Cases: start
 import calendar, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 BEGINS, ENDS = (0, 10) if "start" in sys.argv else (2 * PER_SECOND, 27 * PER_SECOND)  # The packets that go through the queue,

@@ -5,9 +5,10 @@ stamp"; docs/digitisers.md: a packet is `early` if it "is further ahead than the
 The digitiser's stamps are exactly UTC, and never jump. Its packets take 0.3 s to arrive (a satellite hop, or long packets, or a host whose clock is that much
 fast). When the receiver starts, the path has a queue of a further 0.6 s, which is then lost. Every later packet is taken for `early`, for ever, though it is
 0.3 s *behind* the host's UTC: only stamps within 0.25 s of that, either way, are let off. With DELAY=0 it goes on."""
+# Bug: 602
 import calendar, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 QUEUED, LOST, AFTER = 500, 300, 20 * PER_SECOND

@@ -5,9 +5,10 @@ As in 602, but the packets take 1.5 s to arrive. Their stamps are UTC and never 
 and thrown away, and when the stream is believed at last, those 10 s are flagged. With DELAY=.3 none is lost.
 
 Cause: Sequencer::is_on_time (radio/packets/sequencer.cpp) believes such a stream once it has lasted 10 s, but the packets that proved it were not kept."""
+# Bug: 738
 import calendar, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 QUEUED, LOST, AFTER = 500, 300, 20 * PER_SECOND

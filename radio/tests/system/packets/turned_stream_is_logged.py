@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """O9: `receive` logs each packet's samples. A capture has one stream, with nothing missing, which after 10 s is turned to another address. The rest is left out, and with --until flagged."""
+# Bug: 993
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(n, host):

@@ -6,9 +6,10 @@ As in 604, but the bit of the frame number is wrong in two packets running. Each
 and is logged at full weight in another round, whose true packet comes in time and is dropped as stale. With RUNNING=1 nothing wrong is logged.
 
 Cause: Sequencer::release_or_drop_first (radio/packets/sequencer.cpp) takes any waiting packet at the stray's end for a witness, even one that came just as much too soon."""
+# Bug: 732
 import sys
 sys.dont_write_bytecode = True
-from sources_lab import *
+from support.lab import *
 
 DAMAGED, bit = [first + n for first in (1000, 1500, 2000) for n in range(int(os.environ.get("RUNNING", 2)))], 32
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:

@@ -2,10 +2,11 @@
 """O9: a feed has its antenna's samples. The antenna falls silent, and the receiver is started again. Another sender, which gives the same station and was never heard beside it, is logged.
 
 With OPTIONS="--sender 10.0.0.1" it is not."""
+# Bug: 839
 # Open: always
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL = 100, 3000
 def record(seconds, n, value, sender=1):

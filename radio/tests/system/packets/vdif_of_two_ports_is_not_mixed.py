@@ -5,10 +5,11 @@ One digitiser sends two polarisations as two VDIF streams, both of thread 0, to 
 `receive --pcap` logs the other polarisation's samples in its place, and exits 0. With `alone` the capture has only the first stream, and the round is flagged.
 
 Cause: a Signature (radio/packets/datagram.hpp) has the sender and station, but not where the packet was sent; 728 gave that only to SPEAD's assembler."""
+# Bug: 918
 # Cases: ports, alone
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 RATE, TOTAL, LOST = 100, 300, 150
 def record(n, group, port, value):

@@ -7,9 +7,10 @@ With CONTROL=1 the same frames come without serial numbers, and all are logged.
 
 Cause: frame_in (radio/packets/vdif_packets.cpp) first tried the packet as a bare frame, whose length is then read from the true header's seconds, and tried no other
 place if that happens to fit."""
+# Bug: 780
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 def capture(path, packets):
     """Of (seconds, port, payload), all from one host."""

@@ -6,10 +6,11 @@ Three antennas stream VDIF into `feed --vdif`. One is dead when the night begins
   gap:    that is more than --max-gap (8 here, 60 by default), and its `feed` exits 2.
   retain: --max-gap is left alone, but the run has --retain and the first flags have been trimmed. Its `feed` exits 2.
 With FIRST=640 it sends for the first second before it falls silent, and gets back."""
+# Bug: 509
 # Cases: retain
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, DIES, RETURNS, ENDS = 640, 200, int(os.environ.get("FIRST", 0)), 12 * 640, 18 * 640  # In VDIF frames.
 retains = "retain" in sys.argv

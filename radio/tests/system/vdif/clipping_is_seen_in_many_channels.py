@@ -7,9 +7,10 @@ its digitiser clip one value in four. The source loses a fifth of its flux, near
 
 Cause: VdifDecoder::is_overloaded (radio/vdif/vdif_decoder.cpp) judges each frame alone, by the values of the one channel, with a margin of 3 sqrt(n / 16) + 4.
 Of 16 values, over half must be clipped; of 4 or fewer, no number is enough."""
+# Bug: 726
 import cmath, sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 CHANNELS, LENGTH, RATE, WIDTH = 32, 32, 65536, int(os.environ.get("VDIF_CHANNELS", 512))
 SAMPLES = 4096 // WIDTH  # Of one channel, in each VDIF frame.

@@ -5,9 +5,10 @@ refused"; bug 505: a second file that is not told where round 0 is must not exit
 A run has --retain. One VDIF file is fed, and its first rounds are trimmed. The next file of the stream is fed by the same command. Like nearly
 every file, it begins in the middle of a second, so its first round is flags. `feed` takes that to mean that its antenna was silent while others logged flags, and
 skips all that is trimmed. It exits 0, and none of the file is in the log. With OFFSET=0 the file begins on a second, and is refused."""
+# Bug: 603
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, FIRST, SECOND = 1000, 40000, 3000
 offset = int(os.environ.get("OFFSET", 300))

@@ -5,9 +5,10 @@ it sends again. [...] It must send flags for what it missed, as `receive` and `f
 Three antennas stream VDIF into `feed --vdif`. One is silent for 9 s, and then goes on with true time stamps. Its frames are 200 bytes and
 a round is 256, so, as nearly always, it stopped in the middle of a round. `feed` still holds that part of a round when the attendant
 logs the whole round as flags. When the antenna returns, `feed` sends the part with flags after it, is refused for other bytes, and exits."""
+# Bug: 252
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, DIES, RETURNS, ENDS = 640, 200, 2 * 640 + 3, 11 * 640, 18 * 640  # In VDIF frames.
 with Lab() as c:

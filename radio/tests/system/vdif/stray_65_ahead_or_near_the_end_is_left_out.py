@@ -4,9 +4,10 @@
 One frame of a recording of 2000 has a wrong stamp. If it is exactly 65 frames ahead, it is released just before its twin comes, having been overtaken by only 64, and takes the true
 frame's place. If it is among the last 64, and one flipped bit puts it up to 64 beyond the end, it is kept although later frames overtook it, and the feed is flagged up to it.
 One that is 64, 66 or 128 ahead in the middle is left out."""
+# Bug: 610
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 FRAMES, SIZE = 2000, 256
 with Lab() as c:

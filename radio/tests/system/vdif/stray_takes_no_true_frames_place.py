@@ -6,10 +6,11 @@ A recording of 6 s has one flipped bit, in the seconds of one frame's header. `f
   beyond: it seems 8 s later, beyond the recording's end. Then 3 s of flags are acknowledged after the last true frame, and the stray after them. The next
           recording, which has those seconds, can never be logged: it is passed over as "flagged already", and refused at the stray.
 `receive` drops such a stray (Sequencer::drop_strays). With FLIP=0 all is right. The promise holds if the feed is refused, or the stray's own round is flagged."""
+# Bug: 507
 # Cases: beyond
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 PER_SECOND, SIZE, DAMAGED = 500, 256, 600
 def samples(n): return bytes([1 + n // 100, 1 + n % 100]) * (SIZE // 2)

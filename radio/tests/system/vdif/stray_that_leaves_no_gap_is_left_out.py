@@ -7,9 +7,10 @@ two frames running that are both stamped 65 ahead. One too many that is 100 ahea
 
 Cause: VdifConverter::hold (radio/vdif/vdif_converter.cpp) releases a waiting frame as soon as the stream reaches it, which is just before its twin comes.
 Twins meet only if some earlier gap happens to be holding the stream back."""
+# Bug: 733
 import sys
 sys.dont_write_bytecode = True
-from array_lab import *
+from support.lab import *
 
 SIZE, AT = 256, 200
 true = [(n, n) for n in range(600)]  # A stamp, and whose samples it has.
