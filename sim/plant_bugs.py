@@ -64,7 +64,7 @@ BUGS = {
     "credit on arrival, not on reading": (
         "link/trunk.cpp", "read = end.ring.read();", "read = end.ring.written();"),
     "trim too early": (
-        "coordinator/runs/run_steering.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
+        "coordinator/checkpoints/trimmer.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
     "rewind to a cut whose output is unsaved": (
         "coordinator/checkpoints/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
     "call a cut safe with one copy": (

@@ -6,6 +6,7 @@
 #include "agent/run_share.hpp"
 #include "agent/session/coordinator_session.hpp"
 #include "agent/session/prober.hpp"
+#include "cluster/directive.hpp"
 #include "coordinator/coordinator.hpp"
 #include "core/run_router.hpp"
 
@@ -21,6 +22,7 @@ struct AgentConfig {
   std::uint64_t core_set = 0;  // See Machine.
   Bandwidth bandwidth;
   HostId host = 0;
+  std::string rack;
   std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
 };
 

@@ -6,6 +6,7 @@
 #include "agent/snapshots/snapshot_replicator.hpp"
 #include "agent/sources/sources.hpp"
 #include "checkpoint/exchange.hpp"
+#include "cluster/directive.hpp"
 #include "log/service.hpp"
 
 namespace tidelock {

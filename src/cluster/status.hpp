@@ -1,6 +1,7 @@
 // The cluster as the coordinator sees it, with names, so that it can be shown without the graph.
 #pragma once
 
+#include "cluster/directive.hpp"
 #include "cluster/event.hpp"
 #include "cluster/report.hpp"
 

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.hpp"
 
 #include <spdlog/spdlog.h>
+#include "cluster/directive.hpp"
 #include "cluster/grace.hpp"
 #include "cluster/pulse.hpp"
 #include "coordinator/checkpoints/pins.hpp"

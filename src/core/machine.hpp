@@ -30,7 +30,8 @@ struct Machine {
   std::uint64_t core_set = 0;  // Equal for agents that share their cores. With 0, the kernel alone schedules its nodes.
   Bandwidth bandwidth;
   HostId host = 0;
-  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth, host)
+  std::string rack;  // Machines that name the same one may fail together. Empty if it names none.
+  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth, host, rack)
   bool operator==(const Machine&) const = default;
 };
 

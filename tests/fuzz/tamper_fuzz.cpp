@@ -2,6 +2,7 @@
 // directives, maps, frames, credits, records and snapshots. That may ruin the observation, but not crash a process.
 #include <set>
 
+#include "cluster/directive.hpp"
 #include "cluster/patch.hpp"
 #include "draw.hpp"
 #include "small_cluster.hpp"

@@ -44,9 +44,10 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       supervisor_(access.loop, host, graph_, shape_, plan),
       recorder_(stretches),
       started_(spent),
-      broken_(spent) {
+      broken_(spent),
+      cut_taker_(shape_, supervisor_, checkpoints, started_) {
   supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
-    is_record_key(snapshot.cut) ? record(snapshot) : keep(snapshot);
+    is_record_key(snapshot.cut) ? record(snapshot) : cut_taker_.keep(snapshot);
   };
   supervisor_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
   supervisor_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
@@ -119,7 +120,8 @@ void Runner::begin_generation() {
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
   }
   started_ = plan_.generation;
-  for (const auto& [node, assignment] : data_path_->assignments()) want_next_cut(node);  // A replay is quick.
+  for (const auto& [node, assignment] : data_path_->assignments())
+    cut_taker_.want_next_cut(node);  // A replay is quick.
   has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
 }
 
@@ -176,33 +178,13 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (data_path_) data_path_->set_ceiling(std::min(directive.ceiling, kForever));
   if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
-  cuts_ = directive.cuts;
-  const auto is_obsolete = [&](const Snapshot& snapshot, bool on_disk) {
-    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut, on_disk);
-  };
-  checkpoints_.drop(is_obsolete, [&](Round cut) {
-    return std::ranges::any_of(cuts_, [&](const CutDirective& part) { return part.keeps(cut, true); });
-  });
+  cut_taker_.obey(directive.cuts);
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) {
-      want_next_cut(node);
+      cut_taker_.want_next_cut(node);
       supervisor_.set_feed_lag(node, part < directive.feed_lags_ns.size() ? directive.feed_lags_ns[part] : 0);
     }
   }
-}
-
-bool Runner::has_missed(NodeId node, Round cut) const {
-  return checkpoints_.find(cut, node) == nullptr &&
-         (supervisor_.missed(node, started_, cut) || checkpoints_.is_spoiled(cut, node));
-}
-
-// A node knows of one cut at a time.
-void Runner::want_next_cut(NodeId node) {
-  if (cuts_.empty()) return;
-  const std::vector<Round>& take = cuts_[shape_.part[node]].take;
-  const auto next = std::ranges::find_if(
-      take, [&](Round cut) { return checkpoints_.find(cut, node) == nullptr && !has_missed(node, cut); });
-  supervisor_.want_cut(node, next == take.end() ? 0 : *next);
 }
 
 // Each directive is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
@@ -217,12 +199,6 @@ void Runner::keep_schedule(Duration age, Incarnation coordinator) {
 Duration Runner::schedule_age() const {
   const bool is_known = schedule_.origin_unix_ns == plan_.origin_unix_ns && schedule_.origin != kNever;
   return is_known ? access_.loop.now() - schedule_.origin : 0s;
-}
-
-void Runner::keep(const Snapshot& snapshot) {
-  checkpoints_.add(snapshot);
-  checkpoints_.verify(snapshot.cut, snapshot.node);
-  want_next_cut(snapshot.node);
 }
 
 void Runner::output_refused(LogId log, const Refused& refused) {
@@ -303,12 +279,9 @@ void Runner::report(RunReport& report) {
   report_links(report);
   report.fetched = fetched_;
   report_audit(report);
-  if (!data_path_ || cuts_.empty()) return;
+  if (!data_path_) return;
   for (const auto& [part, nodes] : nodes_) {
-    for (const Round cut : cuts_[part].take) {
-      const auto missed = [&](NodeId node) { return has_missed(node, cut); };
-      if (std::ranges::any_of(nodes, missed)) report.missed_cuts[part].push_back(cut);
-    }
+    if (auto missed = cut_taker_.missed(part, nodes); !missed.empty()) report.missed_cuts[part] = std::move(missed);
   }
 }
 

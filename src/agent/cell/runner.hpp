@@ -1,10 +1,12 @@
-// Runs this machine's nodes of one run, generation after generation, and gathers their checkpoints.
+// Runs this machine's nodes of one run, generation after generation.
 #pragma once
 
+#include "agent/cell/cut_taker.hpp"
 #include "agent/cell/data_path.hpp"
 #include "agent/cell/supervisor.hpp"
 #include "agent/snapshots/auditor.hpp"
 #include "agent/snapshots/recorder.hpp"
+#include "cluster/directive.hpp"
 
 namespace tidelock {
 
@@ -46,9 +48,6 @@ class Runner {
   void employ();
   void begin_generation();
   void keep_schedule(Duration age, Incarnation coordinator);
-  bool has_missed(NodeId node, Round cut) const;
-  void want_next_cut(NodeId node);
-  void keep(const Snapshot& snapshot);
   bool has_lenders() const;
   void record(const Snapshot& record);
   void record_the_end();
@@ -86,7 +85,7 @@ class Runner {
   std::optional<Occasion> links_reported_on_;
   LinkReport links_;                // With their peaks over all generations.
   std::map<LogId, Round> fetched_;  // Likewise, since the failure that makes it evidence also ends the generation.
-  std::vector<CutDirective> cuts_;
+  CutTaker cut_taker_;
   Schedule schedule_;
   std::pair<Time, Round> last_paced_;
   Lifetime life_;

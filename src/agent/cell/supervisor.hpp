@@ -1,8 +1,11 @@
 // A machine's node processes: starts them, hands them their assignments, and starts them again when they die.
 #pragma once
 
+#include "checkpoint/snapshot.hpp"
 #include "clock/speedometer.hpp"
-#include "cluster/report.hpp"
+#include "cluster/node_report.hpp"
+#include "cluster/plan.hpp"
+#include "graph/cut.hpp"
 #include "node/fingerprint_ring.hpp"
 #include "node/host.hpp"
 

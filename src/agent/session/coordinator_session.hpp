@@ -5,6 +5,7 @@
 #pragma once
 
 #include "agent/session/map_follower.hpp"
+#include "cluster/directive.hpp"
 #include "cluster/report.hpp"
 #include "core/fading_peak.hpp"
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checkpoint/exchange.hpp"
+#include "cluster/directive.hpp"
 #include "cluster/report.hpp"
 
 namespace tidelock {

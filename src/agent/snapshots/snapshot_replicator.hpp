@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/snapshots/snapshot_fetches.hpp"
+#include "cluster/directive.hpp"
 
 namespace tidelock {
 

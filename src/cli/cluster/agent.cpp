@@ -26,6 +26,7 @@ struct Options {
   EtcdAccess etcd;
   std::string key_file;
   std::string name;
+  std::string rack;
   std::string dir;
   std::string listen;
   std::string advertise;
@@ -63,8 +64,8 @@ int serve(const Options& options) {
   constexpr std::size_t kLongestName = 255;
   if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
   // Every machine's are in the cluster's record, which is one value in etcd.
-  if (std::max({options.name.size(), options.advertise.size()}) > kLongestName)
-    throw BadInput(fmt::format("--name and --advertise may have at most {} characters", kLongestName));
+  if (std::max({options.name.size(), options.rack.size(), options.advertise.size()}) > kLongestName)
+    throw BadInput(fmt::format("--name, --rack and --advertise may have at most {} characters", kLongestName));
   const ClusterKey key = ClusterKey::load(options.key_file);
   if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
   require_descriptors(kLeastDescriptors);
@@ -107,6 +108,7 @@ int serve(const Options& options) {
                      .core_set = core_set,
                      .bandwidth = options.bandwidth,
                      .host = this_host(),
+                     .rack = options.rack,
                      .holds_trims = holds_trims});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
@@ -129,6 +131,7 @@ Action define(CLI::App& app) {
   app.add_option("--dir", options->dir, "Where to keep logs and checkpoints")->required()->type_name("DIR");
   app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
   app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
+  app.add_option("--rack", options->rack, "Machines that name the same rack may fail together")->type_name("RACK");
   // Spares the cipher, which took 2 to 16% more CPU for the 900 nodes, and 14 to 40% for 8 logged feeds. Off, since
   // whoever can reach the port could take the cluster over. Turn it on only where no stranger has a login or a way onto
   // the network. See journal/clients/encrypting-between-machines.md and journal/bugs/214-local-user-takes-over.md.

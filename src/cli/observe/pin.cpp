@@ -5,6 +5,7 @@
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
 #include "client/rerun_planner.hpp"
+#include "cluster/directive.hpp"
 
 namespace tidelock::cli {
 namespace {

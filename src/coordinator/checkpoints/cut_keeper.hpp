@@ -8,6 +8,7 @@
 #pragma once
 
 #include <set>
+#include "cluster/directive.hpp"
 #include "coordinator/checkpoints/cut_schedule.hpp"
 #include "coordinator/facts/progress.hpp"
 #include "core/machine_set.hpp"

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/directive.hpp"
 #include "coordinator/facts/run_reports.hpp"
 #include "core/machine_set.hpp"
 

@@ -4,6 +4,7 @@
 // for two shards to spare, that is mirrored instead, for as long as it is so.
 #pragma once
 
+#include "cluster/directive.hpp"
 #include "coordinator/facts/run_reports.hpp"
 #include "log/coverage.hpp"
 

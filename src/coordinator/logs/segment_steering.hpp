@@ -1,6 +1,7 @@
 // Keeps a segment at its full redundancy, by saying who is to hold what. The holders fetch it for themselves.
 #pragma once
 
+#include "cluster/directive.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "coordinator/logs/ensembles.hpp"
 

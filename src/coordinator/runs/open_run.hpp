@@ -1,6 +1,7 @@
 // All that the coordinator keeps in mind about one run that is open and in force. None of it has to last.
 #pragma once
 
+#include "cluster/directive.hpp"
 #include "coordinator/facts/count_keepers.hpp"
 #include "coordinator/facts/stored_counts.hpp"
 #include "coordinator/feeds/feed_lags.hpp"

@@ -1,53 +1,24 @@
 #include "coordinator/runs/run_steering.hpp"
 
 #include <fmt/format.h>
+#include "cluster/directive.hpp"
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/evidence.hpp"
 #include "coordinator/logs/proof.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/schedule.hpp"
-#include "core/median.hpp"
 #include "graph/drawing.hpp"
 
 namespace tidelock {
 namespace {
 
-constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kFlagCountPeriod = 2s;
-constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
-constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
-constexpr Duration kTimeToCatchUp = 1s;
+constexpr Duration kHolderGrace = 1s;        // Holders that are merely restarting are back by then.
+constexpr Duration kWriterGrace = 2s;        // For one that has asked for a feed to be opened, to connect.
 constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
 constexpr Duration kStartPatience = 10s;
 constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
-
-// Orphans should go where there is room to spare, and a machine's queues show how much it has.
-std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
-  constexpr double kQuickUs = 1000;  // Shorter round trips say nothing of the load.
-  std::map<MachineId, double> waits_us;
-  std::vector<double> all;
-  for (MachineId id = 0; id < machines.size(); ++id) {
-    if (reports.latest(id) == nullptr || reports.latest(id)->trunks.empty()) continue;
-    std::vector<double> own;
-    for (const TrunkLag& trunk : reports.latest(id)->trunks) own.push_back(trunk.round_trip_us);
-    all.push_back(waits_us[id] = std::max(kQuickUs, median(std::move(own))));
-  }
-  const double usual_us = median(std::move(all));
-  for (const auto& [id, wait_us] : waits_us) machines[id].share *= std::clamp(usual_us / wait_us, 0.7, 1.3);
-  return machines;
-}
-
-void note_hangs(Plan& plan, const CutShape& shape, const Progress& progress) {
-  for (NodeId node = 0; node < progress.nodes.size(); ++node) {
-    const NodeReport& report = progress.nodes[node];
-    if (!report.hangs && !plan.hangs.contains(node)) continue;
-    Hangs& hangs = plan.hangs[node];
-    if (report.hangs) hangs.raise_to(*report.hangs);
-    hangs.start_from(plan.cuts[shape.part[node]]);
-    if (hangs.empty()) plan.hangs.erase(node);
-  }
-}
 
 }  // namespace
 
@@ -56,10 +27,11 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       graph_(std::move(graph)),
       progress_(std::move(progress)),
       links_(std::move(links)),
-      placer_(loop, graph_),
       cuts_(loop, graph_),
       recomputation_(loop, graph_),
-      senders_(loop, *graph_) {}
+      senders_(loop, *graph_),
+      restarts_(loop, graph_, progress_, links_, cuts_, shortages_, pace_),
+      trimmer_(*graph_, progress_, cuts_) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
                         std::optional<Duration> schedule_age) {
@@ -109,11 +81,14 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   }
   if (plan.state == RunState::running && plan.computes() && senders_.is_time_to_draw(plan, reports))
     draw_feeds(plan, reports);
-  if (plan.computes()) rewind_if_needed(plan, reports);
+  const Generation generation = plan.generation;
+  if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
+  if (plan.generation != generation) note_compared(plan, progress_);
   if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() || plan.unproven ? reports.all_in() : ties.may_trim && trim(plan, reports, ties.held))
+  if (plan.ended() || plan.unproven ? reports.all_in()
+                                    : ties.may_trim && trimmer_.trim(plan, reports, ties.held, loop_.now()))
     plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
@@ -276,15 +251,9 @@ Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogI
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
 
-std::vector<Candidate> RunSteering::hosts(const Plan& plan, const RunReports& reports) const {
-  const std::vector<Candidate> all = candidates(plan, reports);
-  std::vector<Candidate> machines = all;
-  for (MachineId id = 0; id < machines.size(); ++id) machines[id].usable &= !shortages_.is_shunned(id);
-  return std::ranges::any_of(machines, &Candidate::usable) ? machines : all;
-}
-
 void RunSteering::start(Plan& plan, const RunReports& reports) {
-  const auto placement = placer_.ask({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, hosts(plan, reports));
+  const auto placement =
+      restarts_.choose_homes({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, plan, reports);
   if (!placement) return;
   plan.placement = plan.home = *placement;
   plan.stride = std::min(plan.options.stride, kLongestStride);
@@ -307,17 +276,16 @@ void RunSteering::start(Plan& plan, const RunReports& reports) {
 
 // Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
 void RunSteering::rebalance(std::uint64_t request, Plan& plan, const RunReports& reports) {
-  const auto homes = placer_.ask({request}, hosts(plan, reports));
+  const auto homes = restarts_.choose_homes({request}, plan, reports);
   if (!homes) return;
-  failed_homes_.clear();
-  plan.home = place_inputs(*graph_, hosts(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
+  plan.home = place_inputs(*graph_, restarts_.hosts(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
   plan.rebalance = request;
 }
 
 // Nodes and heads move at once, so that the feeds and the graph stop at the same time.
 void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
   const Senders::Inputs inputs = senders_.inputs(plan, reports, plan.placement);
-  const std::vector<MachineId> drawn = place_inputs(*graph_, hosts(plan, reports), plan.placement, inputs);
+  const std::vector<MachineId> drawn = place_inputs(*graph_, restarts_.hosts(plan, reports), plan.placement, inputs);
   for (NodeId node = 0; node < drawn.size(); ++node) {
     if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
   }
@@ -346,148 +314,6 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
       plan.failure = "machine " + plan.machines[id].name + ": " + report->shortage;
     }
   }
-}
-
-// To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until it has to rewind
-// anyway.
-bool RunSteering::is_worth_going_home(const Plan& plan, NodeId node) const {
-  return !failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty() ||
-         pace_.behind_for() > kTimeToCatchUp;
-}
-
-// Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
-// A large state goes home ahead of its node, and the others wait for that, or there would be two rewinds.
-std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& reports) const {
-  std::vector<MachineId> keep = plan.placement;
-  std::vector<NodeId> homeward;
-  for (NodeId node = 0; node < keep.size(); ++node) {
-    const std::string& pin = graph_->nodes[node].machine;
-    if (!pin.empty() && plan.machines[plan.home[node]].name != pin && plan.find_machine(pin) != kNoMachine) {
-      plan.home[node] = plan.find_machine(pin);
-    }
-    const MachineId home = plan.home[node];
-    const bool is_time = plan.halted || (reports.settled(home) && is_worth_going_home(plan, node));
-    const MachineId now = keep[node];
-    const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
-    if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))
-      keep[node] = kNoMachine;
-    if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100 &&
-        !shortages_.is_shunned(home))
-      homeward.push_back(node);
-  }
-  const auto awaits_state = [&](NodeId node) {
-    if (keep[node] == kNoMachine || !graph_->nodes[node].has_large_state()) return false;
-    const std::vector<MachineId> sources = cuts_.sources(node);
-    return !sources.empty() && std::ranges::count(sources, plan.home[node]) == 0;
-  };
-  const bool rewinds_anyway = plan.halted || keep != plan.placement;
-  if (std::erase_if(homeward, awaits_state) > 0 && !rewinds_anyway) return keep;
-  for (const NodeId node : homeward) keep[node] = plan.home[node];
-  return keep;
-}
-
-// A node with a large state that has lost its machine goes where its snapshot is, if there is a core for it.
-void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan,
-                                    const RunReports& reports) const {
-  for (NodeId node = 0; node < placement.size(); ++node) {
-    if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
-    for (const MachineId id : cuts_.sources(node)) {
-      if (reports.takes_work(id) && reports.percent_kept(id) == 100 && !shortages_.is_shunned(id) &&
-          std::ranges::count(placement, id) < plan.machines[id].cores)
-        placement[node] = id;
-    }
-  }
-}
-
-void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
-  std::erase_if(relieved_, [&](MachineId id) { return reports.percent_kept(id) == 100; });
-  for (const MachineId home : plan.home) {
-    if (!plan.machines[home].up || reports.percent_kept(home) < 100 || shortages_.is_shunned(home))
-      failed_homes_.insert(home);
-  }
-  std::vector<MachineId> placement = placement_now(plan, reports);
-  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
-  // A machine that has not spoken yet may have the best cut, or may be dead too.
-  if (!reports.all_in()) return;
-  if (recomputes(plan) && !reports.all_current()) return;  // A head that has not heard would let the frames go by.
-  std::vector<Round> cuts;
-  for (PartId part = 0; part < cuts_.shape().parts; ++part) {
-    if (!cuts_.best_start(part)) return;
-    cuts.push_back(*cuts_.best_start(part));
-  }
-  seat_by_snapshots(placement, plan, reports);
-  if (std::ranges::count(placement, kNoMachine) > 0) {
-    const auto placed = placer_.ask({plan.generation, placement}, by_their_queues(hosts(plan, reports), reports));
-    if (!placed) return;
-    placement = *placed;
-  }
-
-  for (const MachineId id : plan.placement) {
-    if (reports.percent_kept(id) < 100) relieved_.insert(id);
-  }
-  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
-  for (const auto& [writer, peaks] : links_.peaks.by_writer) {
-    const MachineId before = plan.placement.at(writer);
-    if (before != placement[writer] || !reports.settled(before)) plan.peaks.raise(writer, peaks);
-  }
-  plan.note_furthest(progress_.furthest);
-  plan.processes = progress_.processes;
-  for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
-  plan.placement = std::move(placement);
-  plan.cuts = std::move(cuts);
-  note_hangs(plan, cuts_.shape(), progress_);
-  plan.halted = false;
-  ++plan.generation;
-  note_compared(plan, progress_);
-  if (plan.origin_unix_ns == 0) {
-    const double rate = plan.options.clock.rate;
-    const auto first = static_cast<double>(std::ranges::min(plan.cuts));
-    plan.origin_unix_ns = (loop_.unix_time() - (rate > 0 ? from_seconds(first / rate) : 0ns)).count();
-  }
-}
-
-// The present generation may have started before the safe cut, if that became usable only after the rewind.
-Round RunSteering::round_now(const Plan& plan, NodeId node) const {
-  const NodeReport& report = progress_.nodes[node];
-  if (report.generation == plan.generation) return report.round;
-  return plan.cuts.empty() ? 0 : plan.cuts[cuts_.shape().part[node]];
-}
-
-// Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
-// So does input that its node has yet to read, or that its writer may yet resend, to be compared.
-// Says whether it has trimmed anything.
-bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& held) {
-  if (plan.options.retain == kForever) return false;
-  bool any = false;
-  if (loop_.now() >= trim_turn_ends_) {
-    trim_turn_ends_ = loop_.now() + kTrimPeriod;
-    trimmed_before_turn_.clear();
-    for (const LogLayout& log : plan.logs) trimmed_before_turn_.push_back(log.trimmed);
-  }
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
-    if (plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
-    const PartId part = cuts_.shape().part[graph_->log(log).node];
-    const Round committed = progress_.committed(log);
-    Round unwanted = committed - std::min(committed, plan.options.retain);
-    if (graph_->is_feed(log)) {
-      const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
-      unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
-      unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
-    }
-    // An output keeps in step with the checkpoints, unless it has filled the disks that the next one needs.
-    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
-    const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
-    const bool frees_a_file = unwanted > cuts_.needed_from(part) + LogTuning{}.file_bytes / plan.logs[log].frame_bytes;
-    const bool is_in_the_way =
-        !graph_->is_feed(log) && cuts_.safe(part) > 0 && frees_a_file &&
-        std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
-    if (!is_in_the_way) unwanted = std::min(unwanted, cuts_.needed_from(part));
-    any |= unwanted > plan.logs[log].trimmed;
-    plan.logs[log].trim(unwanted, held);
-  }
-  if (any) plan.trimmed_under = std::min(plan.trimmed_under, plan.options.retain);
-  return any;
 }
 
 bool RunSteering::finished(const Plan& plan) {

@@ -1,17 +1,16 @@
-// Takes a run from its submission to its end. Every failure that touches a node has the same remedy: a new
-// generation, in which every node starts again from the latest cut. In lockstep the others would have to wait for the
-// failed node's replay anyway, so they may as well join it, and no link needs to keep a history.
+// Takes a run from its submission to its end.
 #pragma once
 
 #include <set>
 
 #include "coordinator/checkpoints/cut_keeper.hpp"
 #include "coordinator/checkpoints/stretch_keeper.hpp"
+#include "coordinator/checkpoints/trimmer.hpp"
 #include "coordinator/facts/link_counts.hpp"
 #include "coordinator/feeds/senders.hpp"
 #include "coordinator/logs/log_steering.hpp"
-#include "coordinator/nodes/placer.hpp"
 #include "coordinator/nodes/recomputation.hpp"
+#include "coordinator/nodes/restarts.hpp"
 #include "coordinator/nodes/shortages.hpp"
 #include "coordinator/nodes/suspects.hpp"
 
@@ -73,16 +72,9 @@ class RunSteering {
   };
 
   void start(Plan& plan, const RunReports& reports);
-  std::vector<Candidate> hosts(const Plan& plan, const RunReports& reports) const;
   void heed_reports(Plan& plan, const RunReports& reports) const;
   void draw_feeds(Plan& plan, const RunReports& reports) const;
-  std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
-  void seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const;
-  void rewind_if_needed(Plan& plan, const RunReports& reports);
-  Round round_now(const Plan& plan, NodeId node) const;
   void watch_pace(const Plan& plan, const RunReports& reports);
-  bool is_worth_going_home(const Plan& plan, NodeId node) const;
-  bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   bool is_winding_up(const Plan& plan) const;
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   void give_up_forced(LogLayout& layout, LogId log);
@@ -95,7 +87,6 @@ class RunSteering {
   std::shared_ptr<const Graph> graph_;
   Progress progress_;
   LinkCounts links_;
-  Placer placer_;
   CutKeeper cuts_;
   StretchKeeper stretches_;
   Recomputation recomputation_;
@@ -106,14 +97,12 @@ class RunSteering {
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
   Pace pace_{0};
+  Restarts restarts_;
+  Trimmer trimmer_;
   Suspects suspects_;
   std::vector<Accusation> accusations_;
-  std::set<MachineId> failed_homes_;  // Since the homes were chosen.
-  std::set<MachineId> relieved_;      // Stragglers whose nodes have been placed afresh.
   std::map<LogId, FlagCount> flagged_in_plan_;
   Time note_flagged_at_ = -kNever;
-  Time trim_turn_ends_ = -kNever;
-  std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<WindUp> wind_up_;
   std::optional<Time> saved_at_;
   std::optional<Time> startless_since_;

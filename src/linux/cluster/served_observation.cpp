@@ -5,6 +5,7 @@
 #include "checkpoint/exchange.hpp"
 #include "client/read_client.hpp"
 #include "client/rerun_planner.hpp"
+#include "cluster/directive.hpp"
 #include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock {

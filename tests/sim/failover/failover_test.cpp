@@ -1,6 +1,7 @@
 // Faults whose right outcome is more than "the run finishes", which is all that the random hunt asks.
 #include <gmock/gmock.h>
 
+#include "cluster/directive.hpp"
 #include "cluster/patch.hpp"
 #include "cluster/records.hpp"
 #include "cluster/sim_cluster.hpp"

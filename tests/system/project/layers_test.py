@@ -33,6 +33,12 @@ class Layers(unittest.TestCase):
         self.assertFalse(self.passes("src/linux/os/a.cpp", '"linux/network/b.hpp"'))
         self.assertFalse(self.passes("stages/mine/a.cpp", '"core/b.hpp"'))
 
+    def test_the_coordinators_roles_keep_their_order_and_are_joined_up_last(self):
+        self.assertTrue(self.passes("src/coordinator/runs/a.cpp", '"coordinator/logs/b.hpp"'))
+        self.assertFalse(self.passes("src/coordinator/logs/a.cpp", '"coordinator/runs/b.hpp"'))
+        self.assertTrue(self.passes("src/agent/a.cpp", '"agent/cell/b.hpp"'))
+        self.assertFalse(self.passes("src/agent/cell/a.cpp", '"agent/b.hpp"'))
+
     def test_radio_stands_on_the_runtime_and_not_the_other_way(self):
         self.assertTrue(self.passes("radio/cli/a.cpp", '"client/b.hpp"'))
         self.assertFalse(self.passes("src/cli/observe/a.cpp", '"radio/cli/b.hpp"'))

@@ -1,0 +1,51 @@
+#include "coordinator/checkpoints/trimmer.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kTrimPeriod = 2s;
+}  // namespace
+
+// The present generation may have started before the safe cut, if that became usable only after the rewind.
+Round Trimmer::round_now(const Plan& plan, NodeId node) const {
+  const NodeReport& report = progress_.nodes[node];
+  if (report.generation == plan.generation) return report.round;
+  return plan.cuts.empty() ? 0 : plan.cuts[cuts_.shape().part[node]];
+}
+
+// Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
+// So does input that its node has yet to read, or that its writer may yet resend, to be compared.
+bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, Time now) {
+  if (plan.options.retain == kForever) return false;
+  bool any = false;
+  if (now >= turn_ends_) {
+    turn_ends_ = now + kTrimPeriod;
+    trimmed_before_turn_.clear();
+    for (const LogLayout& log : plan.logs) trimmed_before_turn_.push_back(log.trimmed);
+  }
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
+    if (plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
+    const PartId part = cuts_.shape().part[graph_.log(log).node];
+    const Round committed = progress_.committed(log);
+    Round unwanted = committed - std::min(committed, plan.options.retain);
+    if (graph_.is_feed(log)) {
+      const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
+      unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
+      unwanted = std::min(unwanted, round_now(plan, graph_.log(log).node));
+    }
+    // An output keeps in step with the checkpoints, unless it has filled the disks that the next one needs.
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+    const bool frees_a_file = unwanted > cuts_.needed_from(part) + LogTuning{}.file_bytes / plan.logs[log].frame_bytes;
+    const bool is_in_the_way =
+        !graph_.is_feed(log) && cuts_.safe(part) > 0 && frees_a_file &&
+        std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+    if (!is_in_the_way) unwanted = std::min(unwanted, cuts_.needed_from(part));
+    any |= unwanted > plan.logs[log].trimmed;
+    plan.logs[log].trim(unwanted, held);
+  }
+  if (any) plan.trimmed_under = std::min(plan.trimmed_under, plan.options.retain);
+  return any;
+}
+
+}  // namespace tidelock
