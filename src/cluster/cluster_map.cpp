@@ -24,6 +24,11 @@ bool is_last_of_earlier_format(const Buffer& bytes) {
          fields.ptr[kCoordinator].via.array.size == kMachineFields;
 }
 
+struct Format {
+  std::uint32_t version = 0;
+  TL_FIELDS(version)
+};
+
 }  // namespace
 
 bool ClusterRecord::has_admitted(const Machine& agent) const {
@@ -77,13 +82,7 @@ void refuse_record_format(std::uint32_t format) {
                   format, kRecordFormat, format == kEarlierRecordFormat ? ", and only the last kind of that" : ""));
 }
 
-std::uint32_t format_of_record(const Buffer& bytes) {
-  struct Format {
-    std::uint32_t version = 0;
-    TL_FIELDS(version)
-  };
-  return decode<Format>(bytes).version;
-}
+std::uint32_t format_of_record(const Buffer& bytes) { return decode<Format>(bytes).version; }
 
 ClusterRecord decode_record(const Buffer& bytes) {
   const std::uint32_t format = format_of_record(bytes);

@@ -24,6 +24,15 @@ inline Duration grace_for_logs(const ClusterMap& map) {
   return grace_for_logs(std::max(live, most));
 }
 
+// The least that any run under way has with that machine.
+inline Duration patience_with(const ClusterMap& map, MachineId id) {
+  Duration least = kNever;
+  for (const auto& [run, plan] : map.runs) {
+    if (!plan.ended()) least = std::min(least, plan.patience_with(id));
+  }
+  return least == kNever ? 0ms : least;
+}
+
 // From the end of one report to the next, or of one step.
 inline Duration rest_for_logs(const ClusterMap& map) { return grace_for_logs(map) / 20; }
 

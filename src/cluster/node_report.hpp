@@ -4,6 +4,7 @@
 #include "cluster/hangs.hpp"
 #include "cluster/peaks.hpp"
 #include "graph/graph.hpp"
+#include "link/relay_job.hpp"
 #include "node/control_block.hpp"
 
 namespace tidelock {

@@ -134,12 +134,13 @@ struct Plan : Directory {
   std::uint64_t first_submitted_at = 0;  // Once it has been submitted again.
   std::uint64_t kept_schedule = 0;       // The last submission, if none has changed the first one's schedule.
   std::map<LogId, std::string> source_notes;  // What the source at a feed's head last left for its successors.
+  std::vector<std::uint16_t> patience_ms;     // By machine, in this generation; see patience_with().
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes)
+            source_notes, patience_ms)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -185,6 +186,12 @@ struct Plan : Directory {
   // What the nodes are told. Those of a run that has ended have no schedule to keep.
   Round last_round() const { return ended() ? owed_end() : options.rounds; }
   ClockSettings clock() const;
+  // By which a link's rounds are reckoned as time. With no schedule it is a high guess, which makes for short waits.
+  double expected_rate(const Graph& graph) const {
+    return clock().rate > 0 ? clock().rate : std::max(graph.rate, 20'000.0);
+  }
+  // For how long the machine may stand still and keep its nodes: half of what the links hide from the outputs.
+  Duration patience_with(MachineId id) const { return id < patience_ms.size() ? patience_ms[id] * 1ms : 0ms; }
   // All that is left of a run that has been deleted.
   Plan tombstone(std::uint64_t order) const;
 };

@@ -13,7 +13,9 @@ struct TrunkLag {
   std::uint32_t round_trip_us = 0;  // With all the queueing on the way.
   std::uint8_t percent = 0;         // Of the tightest link's bound that is then on the wire, as frames or as credits.
   bool silent = false;              // The peer has missed its turn to say something.
-  TL_FIELDS(peer, round_trip_us, percent, silent)
+  bool watched = true;              // This machine is one of its watchers, so those turns come often.
+  bool unanswered = false;          // It has not been heard in this generation. The coordinator is not told.
+  TL_FIELDS(peer, round_trip_us, percent, silent, watched)
 };
 
 // Of a log's member, behind the middle one.

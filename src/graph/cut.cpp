@@ -8,14 +8,16 @@ namespace {
 
 constexpr PartId kNoPart = std::numeric_limits<PartId>::max();
 
-// Calls visit(neighbour, lead): the neighbour can get at most `lead` rounds ahead of `node`.
+enum class Way { ahead, behind };
+
+// Calls visit(neighbour, lead): the neighbour can get at most `lead` rounds ahead of `node`, or behind it.
 template <class Visit>
-void for_each_neighbour(const Graph& graph, NodeId node, Visit visit) {
-  for (const LinkId id : graph.nodes[node].links) visit(graph.links[id].to, graph.links[id].delay);
-  for (const LinkId id : graph.nodes[node].inputs) {
-    const LinkSpec& link = graph.links[id];
-    visit(link.from, link.bound - link.delay);
-  }
+void for_each_neighbour(const Graph& graph, NodeId node, Way way, Visit visit) {
+  const auto lead = [&](const LinkSpec& link, Way by_delay) {
+    return way == by_delay ? link.delay : link.bound - link.delay;
+  };
+  for (const LinkId id : graph.nodes[node].links) visit(graph.links[id].to, lead(graph.links[id], Way::ahead));
+  for (const LinkId id : graph.nodes[node].inputs) visit(graph.links[id].from, lead(graph.links[id], Way::behind));
 }
 
 // Labels the part of `first`, and returns the nodes that stop at the cut's own round: its sources, or else `first`.
@@ -27,12 +29,30 @@ std::vector<NodeId> label_part(const Graph& graph, NodeId first, CutShape& shape
     const NodeId node = pending.back();
     pending.pop_back();
     if (graph.nodes[node].inputs.empty()) sources.push_back(node);
-    for_each_neighbour(graph, node, [&](NodeId neighbour, Round) {
+    for_each_neighbour(graph, node, Way::ahead, [&](NodeId neighbour, Round) {
       if (std::exchange(shape.part[neighbour], shape.parts) == kNoPart) pending.push_back(neighbour);
     });
   }
   ++shape.parts;
   return sources.empty() ? std::vector{first} : sources;
+}
+
+std::vector<Round> shortest_paths(const Graph& graph, const std::vector<Round>& stops, Way way) {
+  using Reached = std::pair<Round, NodeId>;
+  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;
+  for (NodeId node = 0; node < stops.size(); ++node) {
+    if (stops[node] != kForever) nearest.emplace(stops[node], node);
+  }
+  std::vector<Round> rounds = stops;
+  while (!nearest.empty()) {
+    const Reached next = nearest.top();
+    nearest.pop();
+    if (next.first > rounds[next.second]) continue;
+    for_each_neighbour(graph, next.second, way, [&](NodeId node, Round lead) {
+      if (next.first + lead < rounds[node]) nearest.emplace(rounds[node] = next.first + lead, node);
+    });
+  }
+  return rounds;
 }
 
 }  // namespace
@@ -58,23 +78,15 @@ Round first_output_round(const Graph& graph, const CutShape& shape, const std::v
   return first;
 }
 
-// A node comes to rest as far ahead of those that stop as its tightest chain of links allows: a shortest path.
+// A node comes to rest as far ahead of those that stop as its tightest chain of links allows.
 std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops) {
-  using Reached = std::pair<Round, NodeId>;
-  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;
-  for (NodeId node = 0; node < stops.size(); ++node) {
-    if (stops[node] != kForever) nearest.emplace(stops[node], node);
-  }
-  std::vector<Round> rounds = stops;
-  while (!nearest.empty()) {
-    const Reached next = nearest.top();
-    nearest.pop();
-    if (next.first > rounds[next.second]) continue;
-    for_each_neighbour(graph, next.second, [&](NodeId node, Round lead) {
-      if (next.first + lead < rounds[node]) nearest.emplace(rounds[node] = next.first + lead, node);
-    });
-  }
-  return rounds;
+  return shortest_paths(graph, stops, Way::ahead);
+}
+
+std::vector<Round> rounds_hidden(const Graph& graph) {
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (const LogSpec& output : graph.outputs) stops[output.node] = 0;
+  return shortest_paths(graph, stops, Way::behind);
 }
 
 std::vector<Round> rounds_from_input(const Graph& graph, const std::vector<Round>& feed_ends) {

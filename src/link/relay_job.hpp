@@ -33,6 +33,9 @@ struct RelayJob {
   std::uint32_t node_count = 0;
   std::shared_ptr<std::map<MachineId, TrunkGauge>> gauges;  // By peer, if anybody is to read them.
   Incarnation incarnation = 0;                              // Of `self`.
+  double rounds_per_s = 1;                                  // That the run should go at.
+  std::vector<MachineId> watchers;                          // The peers that hear from it often, whatever its nodes do,
+  Duration watch_period = kKeepAlivePeriod;                 // and how often.
 };
 
 }  // namespace tidelock

@@ -235,6 +235,7 @@ struct LogTuning {
   std::size_t backlog_bytes = 64 * kMiB;  // How far, in frames' bytes, the slowest member may fall behind the head.
   std::size_t memory_bytes = 384 * kMiB;  // For the latest frames of all the coded logs that a machine is the head of.
   Duration scrub_pause = 100ms;           // Between one batch and the next.
+  bool (*has_spare_memory)() = nullptr;   // While it says so, frames that a node has yet to read may take more.
 };
 
 inline constexpr std::size_t kLogBatchBytes = 1 * kMiB;    // In one message, unless a single frame is larger.
