@@ -19,6 +19,9 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kPatienceWithOneOfMany = 1s;
+constexpr Duration kLoginPatience = 60s;
+constexpr const char* kVersionPath = "/version";
+constexpr const char* kLoginPath = "/v3/auth/authenticate";
 constexpr std::size_t kMaxReplyBytes = 64 * Store::kMaxValueBytes;  // A page of a scan, in base64.
 
 std::string checked_url(std::string url) {
@@ -146,8 +149,11 @@ std::optional<std::string> EtcdGateway::token(const std::optional<std::string>& 
   const bool is_in_doubt = token_used_at_ - token_worked_at_.load() > kTokenPatience;
   token_used_at_ = now;
   if (token_ && token_ != refused && !is_in_doubt) return token_;
-  token_worked_at_ = now;
-  const Reply answer = exchange("/v3/auth/authenticate", login_request_, {}, deadline);
+  // A login costs etcd as much as a thousand reads, and it finishes one whose caller has gone. So only a member that
+  // has time to say its version is asked, and it is then waited for, also beyond the deadline of this call.
+  if (!exchange(kVersionPath, {}, {}, deadline).body) return std::nullopt;
+  const Reply answer = exchange(kLoginPath, login_request_, {}, now + kLoginPatience);
+  token_worked_at_ = token_used_at_ = std::chrono::steady_clock::now();
   if (answer.has_no_logins) {
     if (token_ != "")
       spdlog::warn("etcd has no logins, so whoever can reach it may write; if it is new, make them again");
@@ -161,7 +167,7 @@ std::optional<std::string> EtcdGateway::token(const std::optional<std::string>& 
 EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::string& body, const std::string& token,
                                          Deadline deadline) {
   Duration patience = deadline - std::chrono::steady_clock::now();
-  if (access_.urls.size() > 1) patience = std::min(patience, kPatienceWithOneOfMany);
+  if (access_.urls.size() > 1 && path != kLoginPath) patience = std::min(patience, kPatienceWithOneOfMany);
   Session* session = patience > 1ms ? borrow() : nullptr;
   if (session == nullptr) return {};
   session->client.set_connection_timeout(patience);
@@ -170,7 +176,7 @@ EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::str
 
   std::string answer;
   httplib::Request request;
-  request.method = "POST";
+  request.method = path == kVersionPath ? "GET" : "POST";
   request.path = path;
   request.body = body;
   if (!token.empty()) request.set_header("Authorization", token);

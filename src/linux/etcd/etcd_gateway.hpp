@@ -27,7 +27,9 @@ class EtcdGateway {
   ~EtcdGateway();
 
   std::size_t members() const { return access_.urls.size(); }
+  bool has_login() const { return !login_request_.empty(); }
   // Asks the current member, once. If that fails, the next member becomes current, for all callers.
+  // Nothing is sent after the deadline, but a login that is under way is waited for.
   Reply post(const std::string& path, const std::string& body, Deadline deadline);
   // Counts a reply that made no sense as a failure.
   void reject(const std::string& reason);

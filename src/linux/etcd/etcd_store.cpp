@@ -160,7 +160,11 @@ std::optional<Outcome> transact(EtcdGateway& gateway, const std::string& request
 
 }  // namespace
 
-EtcdStore::EtcdStore(Loop& loop, EtcdAccess access) : gateway_(std::move(access)), workers_(loop, "etcd", kWorkers) {}
+EtcdStore::EtcdStore(Loop& loop, EtcdAccess access, Duration renewal)
+    : gateway_(std::move(access)), workers_(loop, "etcd", kWorkers) {
+  if (gateway_.has_login())
+    renewals_.emplace(loop, renewal, [this] { look_up("renewal", kAbsent, [](const auto&) {}); });
+}
 
 void EtcdStore::get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) {
   look_up(key, known, std::move(done));

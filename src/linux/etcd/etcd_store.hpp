@@ -21,8 +21,9 @@ class EtcdStore final : public Store {
     Slot slot;
   };
 
-  // Throws BadInput. Connects only when first used.
-  EtcdStore(Loop& loop, EtcdAccess access);
+  // Throws BadInput. Connects only when first used. With a login it reads once in each `renewal`: etcd lets an idle
+  // token lapse after five minutes, and every agent would need a new one just when the coordinator has failed.
+  EtcdStore(Loop& loop, EtcdAccess access, Duration renewal = 1min);
   ~EtcdStore() override { gateway_.cancel(); }
 
   void get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) override;
@@ -44,6 +45,7 @@ class EtcdStore final : public Store {
 
   EtcdGateway gateway_;
   WorkerPool workers_;
+  std::optional<Ticker> renewals_;
 };
 
 }  // namespace tidelock

@@ -2,6 +2,8 @@
 
 #include <httplib.h>
 
+#include <fstream>
+
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/network/socket.hpp"
 #include "support.hpp"
@@ -34,6 +36,32 @@ struct FakeMember {
   std::jthread thread;
 };
 
+// A member that takes that long over each login.
+struct GuardedMember {
+  explicit GuardedMember(Duration hashing) : url(url_of(server.bind_to_any_port("127.0.0.1"))) {
+    server.set_keep_alive_max_count(1);
+    server.Get("/version", [](const httplib::Request&, httplib::Response& response) { response.body = "{}"; });
+    server.Post("/v3/auth/authenticate", [=, this](const httplib::Request&, httplib::Response& response) {
+      ++logins;
+      std::this_thread::sleep_for(hashing);
+      response.body = R"({"token":"t"})";
+    });
+    server.Post("/v3/kv/txn", [this](const httplib::Request& request, httplib::Response& response) {
+      reads_with_token += request.get_header_value("Authorization") == "t" ? 1 : 0;
+      response.body = R"({"succeeded":true,"header":{"revision":"5"}})";
+    });
+    thread = start_thread("member", [this] { server.listen_after_bind(); });
+    while (!server.is_running()) std::this_thread::yield();
+  }
+  ~GuardedMember() { server.stop(); }
+
+  httplib::Server server;
+  std::string url;
+  std::atomic<int> logins = 0;
+  std::atomic<int> reads_with_token = 0;
+  std::jthread thread;
+};
+
 struct EtcdClient : testing::Test {
   std::optional<Stored> get(Store& store, Revision known = kAbsent) {
     return await<std::optional<Stored>>(loop, [&](auto done) { store.get("k", known, done); });
@@ -45,6 +73,12 @@ struct EtcdClient : testing::Test {
     cluster.emplace(loop, LocalCluster::Options{folder.path, 0});
     await<std::tuple<>>(loop, [&](auto done) { cluster->on_ready = done; });
     return cluster->etcd_url();
+  }
+  EtcdAccess with_login(std::vector<std::string> urls) const {
+    EtcdAccess access(std::move(urls));
+    access.login_file = folder.path / "login";
+    std::ofstream(access.login_file) << "user:password\n";
+    return access;
   }
 
   ScratchFolder folder;
@@ -124,6 +158,22 @@ TEST_F(EtcdClient, AFrozenMemberIsTriedOnlyOnce) {
   for (int i = 0; i < 5; ++i) EXPECT_TRUE(get(store));
   EXPECT_TRUE(Fd(accept(frozen.get(), nullptr, nullptr)));
   EXPECT_FALSE(Fd(accept(frozen.get(), nullptr, nullptr)));
+}
+
+TEST_F(EtcdClient, ALoginThatOutlastsItsCallIsWaitedForAndNotAskedForAgain) {
+  const Fd frozen = listen_on("127.0.0.1:0");
+  const GuardedMember busy(3500ms);
+  EtcdStore store(loop, with_login({url_of(local_port(frozen)), busy.url, busy.url}));
+  get(store);
+  EXPECT_TRUE(get(store));
+  EXPECT_EQ(busy.logins, 1);
+}
+
+TEST_F(EtcdClient, AnIdleClientKeepsItsTokenInUse) {
+  const GuardedMember member(0ms);
+  const EtcdStore store(loop, with_login({member.url}), 20ms);
+  EXPECT_TRUE(run_until(loop, [&] { return member.reads_with_token >= 3; }));
+  EXPECT_EQ(member.logins, 1);
 }
 
 TEST_F(EtcdClient, AConflictAfterAnUnansweredTryIsUnknown) {
