@@ -39,7 +39,8 @@ def add_trial_options(command, name):
     command.add_argument("--warm-up", type=float, default=4, help="seconds before those, which are not counted")
     command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
     command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
-    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name, and have the faster machines send more of the antennas")
+    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name, and with --remote have the faster machines send more of the antennas")
+    command.add_argument("--remote", action="store_true", help="send each antenna from another machine than the one that logs it")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
 
 
@@ -79,8 +80,6 @@ def main():
     command.add_argument("results", nargs="+", type=Path)
     command.add_argument("--tidelock", default=ROOT / "build/tidelock", help="the build that ran them")
     command.add_argument("--include", default=ROOT / "include", help="that build's headers")
-    command.add_argument("--by", choices=["reference", "run"], default="reference",
-                         help="`run` uses all cores here, but shares the runtime's code with the trial")
     command.set_defaults(action=check.run)
 
     options = parser.parse_args()

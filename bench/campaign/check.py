@@ -1,13 +1,18 @@
 """Computes what each trial's graph must give for its antennas' noise, and compares that with what the reader got."""
 import collections
 import json
+import os
 import re
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
+from typing import IO
 
 import noise
 import reader
+
+LABEL_HEADING_BYTES = 8  # Its tag and its design.
 
 
 def run(options):
@@ -31,14 +36,35 @@ def right_digests(options, graph, seed, output, blocks):
     rounds = str(blocks * reader.BLOCK_ROUNDS)
     with tempfile.TemporaryDirectory() as scratch:
         path = write_graph_without_feeds(Path(scratch), graph, seed, options.include)
-        command = ["reference", path, "--rounds", rounds, "--output", output]
-        if options.by == "run":
-            folder = ["--dir", Path(scratch) / "run"]
-            subprocess.run([options.tidelock, "run", path, *folder, "--rounds", rounds, "--rate", "max", "--machines", "2"],
-                           check=True, stderr=subprocess.DEVNULL)
-            command = ["read", *folder, output]
+        command = ["reference", path, "--rounds", rounds, "--output", output, "--threads", str(len(os.sched_getaffinity(0)))]
+        frame_bytes = noise.frame_sizes(graph)[1][output]
+        heading = label_heading(options.tidelock, Path(scratch), graph, output)
         with subprocess.Popen([options.tidelock, *command], stdout=subprocess.PIPE) as process:
-            return list(reader.digests(process.stdout, noise.frame_sizes(graph)[1][output]))
+            return list(reader.digests(Relabelled(process.stdout, frame_bytes, heading), frame_bytes))
+
+
+def label_heading(tidelock: Path, folder: Path, graph: str, output: str) -> bytes:
+    """What every frame of a correlator begins with. It names the graph, so the stand-in's has to be replaced."""
+    parsed = tomllib.loads(graph)
+    writer = next(each["from"] for each in parsed["output"] if each["name"] == output)
+    if next(node["stage"] for node in parsed["node"] if node["name"] == writer) != "label":
+        return b""
+    (folder / "true.toml").write_text(graph)
+    return subprocess.check_output([tidelock, "reference", folder / "true.toml", "--synthetic", "1", "--rounds", "1",
+                                    "--output", output])[:LABEL_HEADING_BYTES]
+
+
+class Relabelled:
+    """A stream of frames, each with its first bytes replaced."""
+
+    def __init__(self, stream: IO[bytes], frame_bytes: int, heading: bytes) -> None:
+        self.stream, self.frame_bytes, self.heading, self.rest = stream, frame_bytes, heading, b""
+
+    def read(self, most: int) -> bytes:
+        if not self.rest and (frame := self.stream.read(self.frame_bytes)):
+            self.rest = self.heading + frame[len(self.heading):]
+        taken, self.rest = self.rest[:most], self.rest[most:]
+        return taken
 
 
 def write_graph_without_feeds(folder, graph, seed, include):

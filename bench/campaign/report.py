@@ -48,7 +48,7 @@ def spending(result):
             threads[name].append(cores)
     costliest = sorted(threads.items(), key=lambda item: -max(item[1]))[:10]
     yield "  by thread, mean/most: " + ", ".join(f"{name} {sum(cores) / len(machines):.2f}/{max(cores):.2f}" for name, cores in costliest)
-    gbit_in, gbit_out, packets = ([max(machine[what].values()) for machine in machines] for what in ("gbit_in", "gbit_out", "packets_out"))
+    gbit_in, gbit_out, packets = ([max(machine.get(what, {}).values(), default=0) for machine in machines] for what in ("gbit_in", "gbit_out", "packets_out"))
     yield f"  Gbit/s in {spread(gbit_in, '.1f')}, out {spread(gbit_out, '.1f')}, as {spread(packets, '.0f')} packets/s"
     yield f"  in 1 of 100 spans of 5 ms, a machine sends this many times its mean: {spread([m['burstiness'] for m in machines], '.1f')}"
     yield "  MB on the fullest machine, over time: " + " ".join(str(max(at)) for at in zip(*(m["memory_mb"] for m in machines)))
@@ -56,7 +56,7 @@ def spending(result):
 
 def troubles(result):
     at_home = [feed["name"] for feed in result["status"]["inputs"] if feed["machines"][:1] == [f"m{result['senders'][feed['name']]}"]]
-    if at_home:
+    if at_home and result["remote"]:
         yield f"  FLATTERED: by the end, {len(at_home)} feeds were sent from the machine that took them in"
     yield from (f"  problem: {problem}" for problem in result["status"]["problems"][:3])
 

@@ -116,7 +116,7 @@ class Trial(Host):
         agents = len(self.hosts) - self.options.victim_coordinates
         subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", agents, "--rate", rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
-        senders = choose_senders(self.status(), self.bandwidths())
+        senders = choose_senders(self.status(), self.bandwidths(), self.options.remote)
         schedule = Schedule(self.options, rate, time.time() + 1.5)
         freezes = pacing.plan_freezes(self.options, self.status(), schedule)
         self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders, "freezes": freezes})
@@ -139,7 +139,7 @@ class Trial(Host):
                   "started_at": schedule.start, "submit": self.options.submit,
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
-                  "senders": senders, "machines": machines, "status": status,
+                  "remote": self.options.remote, "senders": senders, "machines": machines, "status": status,
                   "start": schedule.start, "arrivals": slowest.arrivals, "events": events,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
         result["clocks"] = pacing.clocks(trace_path.read_text(), status)
@@ -165,14 +165,16 @@ class Trial(Host):
                 time.sleep(0.01)
 
 
-def choose_senders(status, bandwidths):
-    """Where there is most to spare, and never the machine that takes the feed in. Nor, if possible, one that stores or reads it."""
+def choose_senders(status, bandwidths, remote):
+    """The machine that takes the feed in, if it may send. Or else where there is most to spare, and if possible none that stores or reads it."""
     placed = {node["name"]: node["machine"] for node in status["nodes"]}
     heads = [placed[feed["name"]] for feed in status["inputs"]]
     senders, load = {}, {machine: SENT_BY_A_HEAD * heads.count(f"m{machine}") for machine in bandwidths}
     for feed in status["inputs"]:
         takers, users = {*feed["machines"][:1], placed[feed["name"]]}, feed["machines"]
         sender = min(bandwidths, key=lambda machine: (f"m{machine}" in takers, (load[machine] + 1) / bandwidths[machine], f"m{machine}" in users))
+        if not remote and (home := int(placed[feed["name"]][1:])) in bandwidths:
+            sender = home
         senders[feed["name"]] = sender
         load[sender] += 1
     return senders

@@ -46,8 +46,10 @@ def sample_sending(end, sending):
 
 
 def cards():
+    """Loopback counts only on a host that has sent by no other, as in a rehearsal."""
     lines = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    return {card: numbers for card, *numbers in lines}
+    found = {card: numbers for card, *numbers in lines}
+    return {card: numbers for card, numbers in found.items() if card != "lo" and int(numbers[8]) > 0} or found
 
 
 def counters(agent_pid):

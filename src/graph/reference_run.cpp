@@ -11,15 +11,18 @@ FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed) {
   };
 }
 
-ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds)
+ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds, Round most_rounds)
     : nodes_(graph.nodes.size()),
       output_ports_(graph.outputs.size()),
       feed_count_(static_cast<LogId>(graph.feeds.size())),
-      feeds_(std::move(feeds)) {
+      feeds_(std::move(feeds)),
+      most_rounds_(most_rounds) {
   TL_ASSERT(feeds_ || graph.feeds.empty());
-  for (LogId log = 0; log < graph.log_count(); ++log) channels_.push_back({{1, graph.log(log).frame_bytes}});
-  // With one frame more than the delay, a round never writes what it reads, so the order of nodes is free.
-  for (const LinkSpec& link : graph.links) channels_.push_back({{link.delay + 1, link.frame_bytes}, link.delay});
+  for (const LinkSpec& link : graph.links) most_rounds_ = std::min<Round>(most_rounds_, link.delay);
+  for (LogId log = 0; log < graph.log_count(); ++log) channels_.push_back({{most_rounds_, graph.log(log).frame_bytes}});
+  // With a step's frames more than the delay, a step never writes what it reads, so the order of nodes is free.
+  for (const LinkSpec& link : graph.links)
+    channels_.push_back({{link.delay + most_rounds_, link.frame_bytes}, link.delay});
 
   for (LogId feed = 0; feed < feed_count_; ++feed) nodes_[graph.feeds[feed].node].input_channels.push_back(feed);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -40,21 +43,32 @@ ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSourc
 }
 
 void ReferenceRun::step() {
-  for (LogId feed = 0; feed < feed_count_; ++feed) feeds_(feed, round_, channels_[feed].frames[round_].as<std::byte>());
-  for (Node& node : nodes_) step(node);
-  ++round_;
+  step(1, [this](const auto& task) {
+    for (NodeId node = 0; node < nodes_.size(); ++node) task(node);
+  });
 }
 
-void ReferenceRun::step(Node& node) {
+void ReferenceRun::step(Round rounds, const std::function<void(const std::function<void(NodeId)>&)>& for_each) {
+  TL_ASSERT(rounds <= most_rounds_);
+  for (Round round = round_; round < round_ + rounds; ++round) {
+    for (LogId feed = 0; feed < feed_count_; ++feed) feeds_(feed, round, channels_[feed].frames[round].as<std::byte>());
+  }
+  for_each([&](NodeId node) {
+    for (Round round = round_; round < round_ + rounds; ++round) step(nodes_[node], round);
+  });
+  round_ += rounds;
+}
+
+void ReferenceRun::step(Node& node, Round round) {
   for (std::size_t i = 0; i < node.inputs.size(); ++i) {
-    const PortFrame frame = channels_[node.input_channels[i]].frames[round_];
+    const PortFrame frame = channels_[node.input_channels[i]].frames[round];
     node.inputs[i] = {frame.data, frame.size};
   }
   for (std::size_t i = 0; i < node.ports.size(); ++i) {
     Channel& channel = channels_[node.port_channels[i]];
-    node.ports[i] = channel.frames[round_ + channel.delay];
+    node.ports[i] = channel.frames[round + channel.delay];
   }
-  node.stage->step({round_, node.inputs, node.ports});
+  node.stage->step({round, node.inputs, node.ports});
 }
 
 ByteView ReferenceRun::output(std::uint32_t output) const {

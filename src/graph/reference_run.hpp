@@ -18,13 +18,20 @@ FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed);
 class ReferenceRun {
  public:
   // `feeds` may be empty if the graph has none. Keeps no reference to the graph or the catalog.
-  ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds = {});
+  // It has room for steps of up to `most_rounds`, or the shortest delay if that is less.
+  ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds = {}, Round most_rounds = 1);
 
   void step();                            // Runs one round of every node.
   Round round() const { return round_; }  // Rounds finished.
+  Round most_rounds() const { return most_rounds_; }
+  // Runs several rounds. `for_each` must call its task once for each node, in any order and on any threads.
+  void step(Round rounds, const std::function<void(const std::function<void(NodeId)>&)>& for_each);
 
   // The frames of the last step, valid until the next. `output` is a position among the graph's outputs.
   ByteView output(std::uint32_t output) const;
+  ByteView output(std::uint32_t output, Round round) {
+    return channels_[feed_count_ + output].frames[round].as<std::byte>();
+  }
   std::span<const InputFrame> inputs(NodeId node) const { return nodes_.at(node).inputs; }
   std::span<const PortFrame> ports(NodeId node) const { return nodes_.at(node).ports; }
   Stage& stage(NodeId node) { return *nodes_.at(node).stage; }
@@ -42,13 +49,14 @@ class ReferenceRun {
     std::vector<InputFrame> inputs;
     std::vector<PortFrame> ports;
   };
-  void step(Node& node);
+  void step(Node& node, Round round);
 
   std::vector<Channel> channels_;  // The logs by LogId, then the links.
   std::vector<Node> nodes_;
   std::vector<std::pair<NodeId, std::size_t>> output_ports_;
   LogId feed_count_;
   FeedSource feeds_;
+  Round most_rounds_;
   Round round_ = 0;
 };
 

@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
+#include <future>
 
 #include "cli/command.hpp"
 #include "core/suggest.hpp"
@@ -18,7 +20,22 @@ struct Options {
   std::string output;
   Round rounds = 0;
   std::optional<std::uint32_t> synthetic;
+  unsigned threads = 1;
 };
+
+constexpr Round kRoundsWorthThreads = 512;
+
+void share_out(std::size_t nodes, unsigned threads, const std::function<void(NodeId)>& task) {
+  std::atomic<NodeId> next = 0;
+  const auto work = [&] {
+    for (NodeId node = next++; node < nodes; node = next++) task(node);
+  };
+  std::vector<std::future<void>> others;
+  while (others.size() + 1 < std::min<std::size_t>(threads, nodes))
+    others.push_back(std::async(std::launch::async, work));
+  work();
+  for (std::future<void>& other : others) other.get();
+}
 
 // Its position among the graph's outputs.
 std::uint32_t find_output(const Graph& graph, const std::string& name) {
@@ -39,10 +56,16 @@ int print_output(const Options& options) {
   if (!graph.feeds.empty() && !options.synthetic) {
     throw BadInput(fmt::format("nothing feeds '{}'; add --synthetic SEED", graph.feeds[0].name));
   }
-  ReferenceRun run(graph, catalog, synthetic_feeds(graph, options.synthetic.value_or(0)));
+  ReferenceRun run(graph, catalog, synthetic_feeds(graph, options.synthetic.value_or(0)),
+                   options.threads > 1 ? kRoundsWorthThreads : 1);
   while (run.round() < options.rounds && !std::ferror(frames)) {
-    run.step();
-    std::fwrite(run.output(output).data(), 1, run.output(output).size(), frames);
+    const Round first = run.round();
+    run.step(std::min(run.most_rounds(), options.rounds - first),
+             std::bind_front(share_out, graph.nodes.size(), options.threads));
+    for (Round round = first; round < run.round(); ++round) {
+      const ByteView frame = run.output(output, round);
+      std::fwrite(frame.data(), 1, frame.size(), frames);
+    }
   }
   const bool has_failed = std::ferror(frames) != 0;
   if (std::fclose(frames) != 0 || has_failed) throw Failure("cannot write the output: " + error_text());
@@ -55,6 +78,10 @@ Action define(CLI::App& app) {
   app.add_option("--rounds", options->rounds, "How many rounds to run")->required()->check(is_round());
   app.add_option("--output", options->output, "The output to print")->required();
   app.add_option("--synthetic", options->synthetic, "Feed every input node with noise from this seed");
+  // Four threads ran a correlator of 32 inputs 1.7 to 3.2 times as fast. Off, since a plugin whose stages share a
+  // variable would then race. Turn it on for large graphs. See journal/testing/checking-a-campaign.md.
+  app.add_option("--threads", options->threads, "Share the nodes among this many; their stages must share no variable")
+      ->check(CLI::Range(1, 1024));
   return [options] { return print_output(*options); };
 }
 

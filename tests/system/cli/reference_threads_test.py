@@ -1,0 +1,30 @@
+"""`reference --threads` gives the bytes of one thread, whatever the delays."""
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from support.program import PROGRAM
+
+
+def loop_with_a_feed(delay):
+    nodes = ["[[node]]\nname = 'n0'\nstage = 'input'"]
+    nodes += [f"[[node]]\nname = 'n{i}'\nstage = 'mix'\nparams.seed = {i}" for i in range(1, 5)]
+    links = [f"[[link]]\nfrom = 'n{a}'\nto = 'n{b}'\ndelay = {delay + a}\nbound = 9000"
+             for a, b in [(0, 1), (0, 2), (1, 3), (2, 3), (3, 1), (3, 3), (3, 4)]]
+    return "\n".join(["name = 'g'", *nodes, *links, "[[output]]\nname = 'out'\nfrom = 'n4'\nframe = 64"])
+
+
+class Threads(unittest.TestCase):
+    def test_they_change_no_byte(self):
+        graph = Path(self.enterContext(tempfile.TemporaryDirectory()), "g.toml")
+        for delay in (1, 7, 600):
+            graph.write_text(loop_with_a_feed(delay))
+            command = [PROGRAM, "reference", graph, "--rounds", "2501", "--output", "out", "--synthetic", "3"]
+            alone = subprocess.check_output(command)
+            self.assertEqual(len(alone), 2501 * 64)
+            self.assertEqual(subprocess.check_output([*command, "--threads", "3"]), alone)
+
+
+if __name__ == "__main__":
+    unittest.main()
