@@ -3,7 +3,7 @@
 # make demo       a small radio telescope observes a short night through failures; the pictures are build/demo/*.png
 # make python     the Python package, in build/python
 # make test       all tests; TESTS=regex picks some
-# make format     rewrites the sources; `make lint` checks format, layers and clang-tidy
+# make format     rewrites the sources; `make lint` checks format, layers, clang-tidy, flake8 and mypy
 # make asan tsan  the unit tests under sanitizers
 # make fuzz       each target in tests/fuzz for FUZZ_SECONDS
 # make install    the program, the stage header, its CMake package and the Python package, under PREFIX
@@ -51,9 +51,9 @@ format: lint-packages
 lint: lint-packages test-packages build/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
 	tools/check_layers.py
+	tools/lint python
 	cmake build >/dev/null
-	@printf '%s\n' $(filter-out radio/tests/% radio/bench/% radio/examples/%,$(filter src/% stages/% sim/% radio/%,$(filter %.cpp,$(SOURCES)))) | \
-	  xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-w --extra-arg=-fno-caret-diagnostics
+	tools/lint c++ $(JOBS)
 
 install: python
 	cmake --install build --prefix $(PREFIX)
