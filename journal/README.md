@@ -88,6 +88,7 @@ present ones. Begin with the first four.
 **Clients and strangers**
 
 - [Talking to etcd](clients/talking-to-etcd.md)
+- [Logins that lock a cluster out](clients/logins-that-lock-a-cluster-out.md)
 - [What grows with the square of the cluster](clients/six-hundred-machines.md)
 - [Trusting what is in etcd](clients/trusting-etcd.md)
 - [Keeping other users out of a local cluster's etcd](clients/a-private-etcd.md)
@@ -104,6 +105,7 @@ present ones. Begin with the first four.
 - [Simulating a crowded machine](testing/simulating-a-crowd.md)
 - [Fuzzing the protocols](testing/fuzzing-the-protocols.md)
 - [The build and its checks](testing/build-and-checks.md)
+- [Checking a campaign's bytes](testing/checking-a-campaign.md)
 - [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md)
 
 ## Bugs

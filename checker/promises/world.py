@@ -28,7 +28,7 @@ def listed(paths):
 class World:
     def __init__(self, root, out, machines, members, rng, disk_size):
         self.root, self.out, self.rng, self.disk_size = root, out, random.Random(rng.random()), disk_size
-        self.options, self.port, self.skew = rng.choice([[], [], ["--encrypt"], ["--direct-io"]]), rng.choice([0, 7420]), rng.choice([0, 0, 3600]) * bool(members)
+        self.options, self.port, self.skew = rng.choice([[], [], [], ["--direct-io"]]), rng.choice([0, 7420]), rng.choice([0, 0, 3600]) * bool(members)
         self.machines, self.members = [f"m{i}" for i in range(machines)], [f"e{i}" for i in range(members)]
         self.address = {name: f"10.77.0.{i + 1}" for i, name in enumerate(["client", *self.members, *self.machines])}
         self.at = ["--etcd", ",".join(f"http://{self.address[e]}:2379" for e in self.members), "--key", f"{root}/key"]

@@ -31,3 +31,9 @@ worked there, but not after `make test`: its packages bring a threaded OpenBLAS,
 holder, could not be reproduced. The cause was that `run` started the agents and then submitted, so for a moment they ran
 the old plan. With 24 clusters at once, 5 of 95 resumed runs overshot, and one more died dialling its last coordinator's port, which
 another cluster had taken. `run` now writes the plan before it starts any agent; after that, 72 of 72 were right.
+
+## Where a build's time went
+
+Two thirds of a file's time was the compiler's front end, so `-O1` gained nothing: 13.4 s against 13.6 s for `run_steering.cpp`. A precompiled header of the libraries gave 10.7 s.
+The larger part was ours: `TL_FIELDS` had every file instantiate a tuple for every struct that it could see, 51 references long for `Plan`. As a template that is made only when used, it took that file to 10.3 s,
+and two small ones from 6.3 and 8.2 s to 2.9 and 3.9 s. Together with the precompiled header it crashes GCC 12, so there is none.

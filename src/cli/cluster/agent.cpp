@@ -137,7 +137,6 @@ Action define(CLI::App& app) {
   // the network. See journal/clients/encrypting-between-machines.md and journal/bugs/214-local-user-takes-over.md.
   app.add_flag("--no-encrypt", options->no_encrypt,
                "Let all who can reach its port take the cluster over, to save CPU; give this to all agents or none");
-  app.add_flag("--encrypt")->description("Encrypt every connection, as it does anyway")->excludes("--no-encrypt");
   app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
       ->type_name("HOST:PORT");
   app.add_option("--network-mbit", options->bandwidth.network_mbit_s,

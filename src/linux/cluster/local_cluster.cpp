@@ -128,7 +128,7 @@ void LocalCluster::start_etcd() {
       // It waits out an election at every start, and alone it cannot lose one to a short timeout.
       "--heartbeat-interval=10", "--election-timeout=50",
       // By default it keeps 100,000 writes in memory, and replays them at a start.
-      "--snapshot-count=1000", "--max-wals=2", "--max-snapshots=2"};
+      "--snapshot-count=1000", "--max-wals=2"};
   try {
     // An etcd that was killed leaves its socket behind, and the next would take it to be in use.
     start_service("etcd", {.argv = argv, .folder = sockets_}, [this] { unlink((sockets_ / kClientSocket).c_str()); });

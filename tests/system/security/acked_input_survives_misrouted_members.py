@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""SECURITY.md: with --encrypt, somebody on the wire can only watch and cut connections, and "nobody else can change what is saved".
+"""SECURITY.md: somebody on the wire can only watch and cut connections, and "nobody else can change what is saved".
 Promise 5: input is acknowledged only after it is durably logged.
 
-Five agents with --encrypt. A router with no key delivers the head's connections to three members of the feed's log to the fourth
+Five agents. A router with no key delivers the head's connections to three members of the feed's log to the fourth
 member instead. It alters no byte. Input is fed and acknowledged. Then the router behaves again and the head's agent restarts, with every disk intact."""
 # Bug: 210
 import sys
@@ -14,7 +14,7 @@ with Lab() as c:
     c.cluster(0); middle = Middle(); real = {}
     for m in (f"m{i}" for i in range(5)):
         p = port(); real[m] = ("127.0.0.1", p); middle.serve(("127.0.0.2", p), real[m])
-        c.start(m, [T, "agent", *c.at, "--name", m, "--dir", c.root / m, "--listen", f"127.0.0.1:{p}", "--advertise", "127.0.0.2", "--encrypt"])
+        c.start(m, [T, "agent", *c.at, "--name", m, "--dir", c.root / m, "--listen", f"127.0.0.1:{p}", "--advertise", "127.0.0.2"])
     need(c("submit", c.graph, "--machines", 5, "--fixed-heads").returncode == 0, "submit")
     need(c("feed", "dish", input=data[:N * F]).returncode == 0, "feed"); need(until(lambda: c.saved() >= N and c.healthy()), "not saved"); time.sleep(2)
     head, *members = need(s := until(c.healthy), "not healthy") or s["inputs"][0]["machines"]; need(len(members) == 4, members)

@@ -12,7 +12,7 @@ with Lab() as c:
     c.cluster(0); middle = Middle()
     for m in ("m0", "m1", "m2"):
         p = port(); middle.serve(("127.0.0.2", p), ("127.0.0.1", p))
-        c.start(m, ["env", f"TIDELOCK_HOST={m}", T, "agent", *c.at, "--name", m, "--dir", c.root / m, "--listen", f"127.0.0.1:{p}", "--advertise", "127.0.0.2", "--encrypt"])
+        c.start(m, ["env", f"TIDELOCK_HOST={m}", T, "agent", *c.at, "--name", m, "--dir", c.root / m, "--listen", f"127.0.0.1:{p}", "--advertise", "127.0.0.2"])
     need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit"); time.sleep(4); before = until(c.healthy); need(before, "not healthy")
     (c.root / "readers.key").write_bytes(tl("key", "read-only", c.root / "key").stdout); head, other = before["inputs"][0]["machines"][:2]
 

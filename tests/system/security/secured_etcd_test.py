@@ -16,7 +16,7 @@ RATE = 500
 
 class SecuredCluster(Cluster):
     def __init__(self):
-        super().__init__(3, ["--encrypt"])
+        super().__init__(3)
         subprocess.run([ROOT / "deploy/make-certificates", self.root, "127.0.0.1"], check=True, capture_output=True)
         (self.root / "login").write_text("tidelock:open: sesame\n")
         plain = self.etcd
