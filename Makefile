@@ -2,6 +2,7 @@
 #                 RADIO=OFF, in a fresh build/, leaves out radio/ and builds the runtime alone
 # make demo       a small radio telescope observes a short night through failures; the pictures are build/demo/*.png
 # make python     the Python package, in build/python
+# make quick      the unit tests, some seeds of the simulator, and observations through failures
 # make test       all tests; TESTS=regex picks some
 # make format     rewrites the sources; `make lint` checks format, layers, clang-tidy, flake8 and mypy
 # make asan tsan  the unit tests under sanitizers
@@ -28,9 +29,17 @@ python: python-packages all
 	cmake build >/dev/null
 	cmake --build build -j $(JOBS) --target python
 
-test: test-packages python
+test-programs: test-packages all
 	cmake build >/dev/null
 	cmake --build build -j $(JOBS) --target tidelock_tests
+
+quick: test-programs
+	$(CTEST) --test-dir build --label-exclude script
+	build/tidelock_sim --seeds 200 --jobs $(JOBS)
+	build/tidelock_sim --operators --seeds 50 --jobs $(JOBS)
+	$(CTEST) --test-dir build -R system/cli/lifecycle_test
+
+test: python test-programs
 	$(CTEST) --test-dir build
 
 asan tsan: %: test-packages build-%/build.ninja
@@ -76,4 +85,4 @@ test-packages lint-packages deb-packages python-packages: %-packages:
 	@tools/install-packages tools/packages.txt tools/packages-$*.txt
 
 .NOTPARALLEL:
-.PHONY: all python python-packages demo test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages
+.PHONY: all python python-packages demo test-programs quick test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages
