@@ -1,22 +1,24 @@
 #pragma once
 
 #include <cstdint>
-#include <ctime>
 #include <string>
 
 #include "core/error.hpp"
+#include "core/utc.hpp"
 
 namespace tidelock::radio {
 
-// To seconds since 1970. Throws BadInput.
-inline std::int64_t parse_utc(const std::string& text) {
-  std::tm time = {};
-  const char* rest = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &time);
-  const bool whole = rest != nullptr && (*rest == '\0' || std::string_view(rest) == "Z");
-  const std::tm written = time;
-  const std::int64_t seconds = timegm(&time);  // It would take the 31st of April for the 1st of May.
-  if (whole && time.tm_mday == written.tm_mday && time.tm_sec == written.tm_sec) return seconds;
+// Since 1970. Throws BadInput.
+inline Duration parse_exact_utc(const std::string& text) {
+  if (const std::optional<Duration> time = read_utc(text)) return *time;
   throw BadInput("'" + text + "' is not a time; write it in UTC, as 2027-01-31T23:59:00");
+}
+
+// To whole seconds since 1970. Throws BadInput.
+inline std::int64_t parse_utc(const std::string& text) {
+  const Duration time = parse_exact_utc(text);
+  if (time % 1s != 0s) throw BadInput("'" + text + "' has a fraction of a second; this time must be a whole one");
+  return time / 1s;
 }
 
 }  // namespace tidelock::radio
