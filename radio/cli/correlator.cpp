@@ -7,10 +7,12 @@
 #include "linux/graph/load_graph.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
+#include "radio/correlator/angles.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
 #include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
+#include "radio/correlator/layout_file.hpp"
 #include "radio/correlator/utc.hpp"
 
 namespace tidelock::cli {
@@ -23,7 +25,10 @@ struct Options {
   std::size_t inputs = 0;
   double radius_m = 500;
   std::string layout;
-  std::vector<double> site;
+  std::optional<radio::LayoutFrame> frame;
+  Texts site;
+  std::optional<double> dish_m;
+  std::vector<double> feed_angles;
   std::string start;
   std::size_t days = radio::kDefaultDays;
   Texts centre;
@@ -38,17 +43,30 @@ struct Options {
   Texts array_stages;
 };
 
+std::optional<radio::Site> parse_site(const Texts& words) {
+  if (words.empty()) return std::nullopt;
+  return radio::Site{radio::parse_latitude(words[0]), radio::parse_longitude(words[1]),
+                     words.size() > 2 ? radio::number_in<double>(words[2]) : 0};
+}
+
 void plan_array(const Options& options, radio::Design& design) {
   radio::insist(!options.layout.empty() || options.inputs != 0, "give --inputs N, or --layout FILE");
-  design.layout = options.layout.empty() ? radio::spiral_layout(options.inputs, options.radius_m)
-                                         : radio::parse_layout(read_file(options.layout), options.layout);
+  const std::optional<radio::Site> site = parse_site(options.site);
+  const radio::LayoutFile file =
+      options.layout.empty() ? radio::LayoutFile{radio::spiral_layout(options.inputs, options.radius_m), site}
+                             : radio::parse_layout(read_file(options.layout), options.layout, site, options.frame);
+  design.layout = file.antennas;
+  if (design.telescope.empty()) design.telescope = file.telescope;
+  design.dishes_m = options.dish_m || file.dishes_m.empty() ? std::vector{options.dish_m.value_or(1)} : file.dishes_m;
   radio::Observation& observation = design.observation;
   if (!options.start.empty()) observation.start = radio::parse_utc(options.start);
-  if (!options.site.empty()) {
-    observation.latitude_deg = options.site[0];
-    observation.longitude_deg = options.site[1];
-    if (options.site.size() > 2) observation.height_m = options.site[2];
+  if (file.site) {
+    observation.latitude_deg = file.site->latitude_deg;
+    observation.longitude_deg = file.site->longitude_deg;
+    observation.height_m = file.site->height_m;
   }
+  design.feeds = options.feed_angles.empty() ? radio::feeds_of(design.telescope)
+                                             : radio::FeedAngles{options.feed_angles[0], options.feed_angles[1]};
   // The simulated feeds do not turn against the sky.
   design.mount = !options.mount.empty() ? options.mount : options.simulate ? "equatorial" : "alt-az";
   radio::complete(design, options.days);
@@ -132,9 +150,17 @@ void define_array(CLI::App& app, Options& options) {
   auto* inputs = app.add_option("--inputs,--antennas", options.inputs, "How many antennas, on a spiral")
                      ->check(CLI::Range(std::size_t{2}, radio::kMaxInputs));
   app.add_option("--radius", options.radius_m, "Of the spiral, in metres")->capture_default_str()->needs(inputs);
-  app.add_option("--layout", options.layout, "Or a file with a line for each: name, metres east, north, up")
-      ->excludes(inputs);
-  app.add_option("--site", options.site, "In degrees and metres; by default, in the Murchison")
+  auto* layout =
+      app.add_option(
+             "--layout", options.layout,
+             "Or a file with a line for each: name, metres east, north, up; or in the ITRF, with a header, or CASA's")
+          ->excludes(inputs);
+  app.add_option_function<std::string>(
+         "--layout-frame", [&options](const std::string& word) { options.frame = radio::kLayoutFrames.at(word); },
+         "What its numbers are, if it does not say; wgs84 is latitude, longitude, height")
+      ->check(CLI::IsMember(radio::kLayoutFrames))
+      ->needs(layout);
+  app.add_option("--site", options.site, "In degrees and metres; by default, the layout's own, or in the Murchison")
       ->delimiter(',')
       ->expected(2, 3)
       ->type_name("LAT,LON[,HEIGHT]");
@@ -144,7 +170,13 @@ void define_array(CLI::App& app, Options& options) {
       ->check(CLI::IsMember({"alt-az", "equatorial", "x-y"}));
   app.add_option("--telescope", design.telescope,
                  "Its name, for the same; by default, the nearest that casacore knows");
-  app.add_option("--dish", design.dish_m, "The antennas' diameter in metres, for the same")->capture_default_str();
+  app.add_option("--dish", options.dish_m,
+                 "The antennas' diameter in metres, for the same; by default, the layout's, or 1");
+  app.add_option("--feed-angles", options.feed_angles,
+                 "In degrees from north through east; by default 0,90, or 90,0 for a --telescope such as MWA")
+      ->delimiter(',')
+      ->expected(2)
+      ->type_name("X,Y");
   app.add_option("--frequency", design.observation.frequency_hz, "In Hz: the band's middle, or with --real its foot")
       ->capture_default_str();
   app.add_option("--bandwidth", design.observation.bandwidth_hz, "In Hz")->capture_default_str();
@@ -182,14 +214,16 @@ void define_night(CLI::App& app, Options& options) {
   auto* simulate = app.add_flag("--simulate", options.simulate, "Make the antennas sky stages, not logged feeds");
   app.add_option("--sky", options.sky, "The sources, as JSON; by default, three near the centre")->needs(simulate);
   app.add_option("--seed", design.seed, "Of the simulated noise")->needs(simulate);
-  auto* source = app.add_option("--source", design.source,
-                                "What the cluster starts to supply each antenna, such as 'tidelock receive --listen "
-                                "{239.10.0.1+input}:7148'; also with {antenna} and {polarisation}")
-                     ->type_name("COMMAND")
-                     ->excludes(simulate);
-  // With it, the loss of a head's machine flagged no samples, against up to 0.55 s of them. Off, since each source runs
-  // twice, and both must get the same stream. Turn it on for multicast packets. See journal/observatory/sources.md.
-  app.add_flag("--standby", design.standby, "Keep a second one running where each feed would go next")->needs(source);
+  auto* source =
+      app.add_option("--source", design.source,
+                     "What the cluster starts to supply each antenna, such as 'tidelock receive --listen "
+                     "{239.10.0.1+input}:7148 --station {antenna}'; also with {polarisation}, and the layout's columns")
+          ->type_name("COMMAND")
+          ->excludes(simulate);
+  app.add_flag_function(
+         "--standby,!--no-standby", [&design](std::int64_t count) { design.standby = count > 0; },
+         "Keep a second one running where each feed would go next; by default, if it listens to multicast")
+      ->needs(source);
 }
 
 void define_graph(CLI::App& app, Options& options) {

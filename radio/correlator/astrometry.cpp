@@ -42,6 +42,12 @@ Ephemeris make_ephemeris(std::int64_t start, std::size_t days) {
   return table;
 }
 
+Site site_at(Vector itrf) {
+  double longitude = 0, latitude = 0, height = 0;
+  eraGc2gd(ERFA_WGS84, itrf.data(), &longitude, &latitude, &height);
+  return {rounded(latitude * ERFA_DR2D, 1e7), rounded(longitude * ERFA_DR2D, 1e7), rounded(height, 100)};
+}
+
 Direction zenith(const Observation& observation) {
   const Earth earth(observation, observation.site(), 0);
   const auto up_along = [&](const Vector& axis) {

@@ -8,6 +8,14 @@ namespace tidelock::radio {
 // By the IAU 2006/2000A precession and nutation. Throws BadInput.
 Ephemeris make_ephemeris(std::int64_t start, std::size_t days);
 
+// On the WGS 84 ellipsoid.
+struct Site {
+  double latitude_deg = 0;
+  double longitude_deg = 0;
+  double height_m = 0;
+};
+Site site_at(Vector itrf);  // Rounded to about a centimetre.
+
 // These two need the observation's ephemeris.
 Direction zenith(const Observation& observation);  // At the start.
 double elevation_deg(const Observation& observation, Direction source, double seconds);

@@ -63,6 +63,23 @@ void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator&
   }
 }
 
+// A run keeps its stages, which may be older than some of these parameters.
+void read_antennas(const Setup& label, Correlator& correlator) {
+  using Reals = std::vector<double>;
+  const auto get = [&]<class T>(const char* name, T fallback) {
+    return label.params.contains(name) ? label.get<T>(name) : fallback;
+  };
+  correlator.mount = label.get<std::string>("mount");
+  correlator.telescope = get("telescope", std::string());
+  correlator.dishes_m = get("dishes", Reals());
+  if (correlator.dishes_m.empty()) correlator.dishes_m.assign(correlator.antennas(), get("dish", 0.0));
+  insist(correlator.dishes_m.size() == correlator.antennas(), "give `dishes` a diameter for each antenna");
+  const Reals angles = get("feed_angles", Reals{0, 90});
+  insist(angles.size() == 2 && FeedAngles{angles[0], angles[1]}.are_crossed(),
+         "give `feed_angles` as two that are 90 degrees apart");
+  correlator.feeds = {angles[0], angles[1]};
+}
+
 void read_label(const Graph& graph, const LogSpec& output, Correlator& correlator) {
   const Setup setup = setup_of(graph, output.node);
   correlator.output = output.name;
@@ -71,11 +88,7 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   correlator.lag = setup.get("lag");
   correlator.integration_rounds = setup.get("integration");
   correlator.polarisations = setup.get("polarisations");
-  correlator.mount = setup.get<std::string>("mount");
-  if (setup.params.contains("telescope")) {  // A run keeps its stages, which may be older than these.
-    correlator.telescope = setup.get<std::string>("telescope");
-    correlator.dish_m = setup.get<double>("dish");
-  }
+  read_antennas(setup, correlator);
   correlator.scans = scans_of(setup);
   correlator.lead_s = setup.get<double>("lead");
   correlator.flag_silent_s = setup.get<double>("flag_silent");

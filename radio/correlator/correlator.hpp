@@ -4,6 +4,7 @@
 
 #include "core/round_set.hpp"
 #include "graph/graph.hpp"
+#include "radio/correlator/feed_angles.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/stages/schedule.hpp"
 
@@ -47,8 +48,9 @@ struct Correlator {
   std::vector<Input> inputs;  // Each antenna's polarisations in a row.
   std::size_t polarisations = 1;
   std::string mount;
-  std::string telescope;  // Empty if it has no name.
-  double dish_m = 0;
+  std::string telescope;         // Empty if it has no name.
+  std::vector<double> dishes_m;  // By antenna.
+  FeedAngles feeds;
   std::vector<Scan> scans;  // As planned. The output says which came to pass.
 
   std::string control;  // The control feed's name, if there is one.

@@ -47,11 +47,14 @@ void complete(Design& design, std::size_t days) {
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
   insist(std::ranges::all_of(design.telescope, [](char c) { return c >= ' ' && c <= '~' && c != '\''; }),
          "write the telescope's name in ASCII, with no apostrophe");
-  insist(design.dish_m > 0 && design.dish_m <= 1e4, "give the dishes' diameter in metres");
+  for (const double dish_m : design.dishes_m)
+    insist(dish_m > 0 && dish_m <= 1e4, "give the dishes' diameter in metres");
+  insist(design.feeds.are_crossed(), "give --feed-angles that are 90 degrees apart, such as 0,90 or 90,0");
   Observation& observation = design.observation;
   check_observation(observation, design.real);
   if (observation.ephemeris.empty()) observation.ephemeris = make_ephemeris(observation.start, days);
-  if (design.scans.empty()) design.scans = {make_scan(0, "zenith", zenith(observation), Intent::target, observation)};
+  if (design.scans.empty())
+    design.scans = {make_scan(0, kDefaultField, zenith(observation), Intent::target, observation)};
   if (design.flag_silent_s > 0) design.control = true;
 }
 

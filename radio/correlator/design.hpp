@@ -29,7 +29,8 @@ struct Design {
   std::size_t polarisations = 1;
   std::string mount = "alt-az";
   std::string telescope;
-  double dish_m = 1;
+  std::vector<double> dishes_m = {1};  // One diameter for all antennas, or one for each.
+  FeedAngles feeds;
   bool real = false;
   bool moving_window = false;  // See needs_moving_window().
   std::size_t channels = 128;
@@ -45,8 +46,8 @@ struct Design {
   std::optional<SkyModel> simulated;  // With a sky, the antennas are stages. Without, they are logged feeds.
   std::uint32_t seed = 0;
 
-  std::string source;  // Of every logged antenna; see source_template.hpp.
-  bool standby = false;
+  std::string source;           // Of every logged antenna; see source_template.hpp.
+  std::optional<bool> standby;  // If it is not given, the graph's reader decides by the source.
 
   bool control = false;
   double lead_s = 0.5;       // By which the control feed is kept ahead of the antennas.

@@ -1,6 +1,7 @@
 #include "radio/correlator/gains.hpp"
 
 #include "radio/correlator/layout.hpp"
+#include "radio/correlator/table.hpp"
 
 namespace tidelock::radio {
 
@@ -16,7 +17,12 @@ void set_channels(Correction& correction, std::string_view range, std::size_t ch
 std::vector<Correction> parse_gains(const std::string& text, const std::string& path,
                                     const std::vector<std::string>& inputs, std::size_t channels) {
   std::vector<Correction> corrections;
-  for_each_line(text, path, [&](Words words) {
+  const std::vector<Column> columns = {{{"antenna", "ant", "name", "input", "feed"}},
+                                       {{"channel", "channels", "chan"}},
+                                       {{"gain", "amplitude", "amp"}},
+                                       {{"phase"}, kDegrees}};
+  for_each_row(text, path, ShortRows::allowed, [&](const Row& row) {
+    const std::vector<std::string> words = row.in_order(columns, 3);
     insist(words.size() == 3 || words.size() == 4, "write ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
     Correction correction = {.tag = Correction::kTag,
                              .gain = number_in<double>(words[2]),

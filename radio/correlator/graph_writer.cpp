@@ -100,7 +100,8 @@ class Writer {
 
   std::size_t max_delay() const {
     double furthest = 0;
-    for (const auto& [name, at] : design_.layout) furthest = std::max(furthest, std::sqrt(dot(at, at)));
+    for (const Station& antenna : design_.layout)
+      furthest = std::max(furthest, std::sqrt(dot(antenna.position, antenna.position)));
     return static_cast<std::size_t>(furthest / kLightSpeed * design_.observation.bandwidth_hz) + 1 +
            design_.spare_delay;
   }
@@ -117,7 +118,8 @@ class Writer {
         shared.latitude_deg, shared.longitude_deg, shared.height_m, shared.start, shared.frequency_hz,
         shared.bandwidth_hz, design_.integration, shared.dut1_s, fmt::join(shared.polar_motion_arcsec, ", "),
         to_parameter(design_.scans), table_of(shared.ephemeris, kEphemerisColumns));
-    if (design_.simulated) text += fmt::format("sources = {}\n", table_of(to_parameter(*design_.simulated), 6));
+    if (design_.simulated)
+      text += fmt::format("sources = {}\n", table_of(to_parameter(*design_.simulated, design_.feeds), 6));
     return text;
   }
 
@@ -133,8 +135,9 @@ class Writer {
     } else {
       node(name, "input", "");
       if (!design_.source.empty())
-        nodes_ += fmt::format("source = {}\n", as_toml(source_of_input(design_.source, input, design_.polarisations)));
-      if (design_.standby) nodes_ += "standby = true\n";
+        nodes_ += fmt::format("source = {}\n", as_toml(source_of_input(design_.source, input, design_.polarisations,
+                                                                       design_.layout[input / design_.polarisations])));
+      if (design_.standby) nodes_ += fmt::format("standby = {}\n", *design_.standby);
     }
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
     Node filter = {"filter_" + name, voltages.path + hop_};
@@ -230,6 +233,17 @@ class Writer {
     return division_.outputs == 1 ? name : fmt::format("{}{}", name, output);
   }
 
+  Round expires() const { return std::llround(design_.observation.lasts_seconds() / design_.round_seconds()); }
+
+  std::string unusual_antennas() const {
+    std::string params;
+    if (std::ranges::adjacent_find(design_.dishes_m, std::not_equal_to()) != design_.dishes_m.end())
+      params += fmt::format(", dishes = [{}]", fmt::join(design_.dishes_m, ", "));
+    if (design_.feeds != FeedAngles{})
+      params += fmt::format(", feed_angles = [{}, {}]", design_.feeds.x_deg, design_.feeds.y_deg);
+    return params;
+  }
+
   void add_label(std::size_t number, Span path) {
     const std::string name = numbered("label", number);
     link_control({name, path});
@@ -239,10 +253,11 @@ class Writer {
                                                 : "";
     node(name, "label",
          fmt::format("lag = {}, design = {}, graph_checksum = 0, polarisations = {}, "
-                     "mount = '{}', telescope = '{}', dish = {}, settling = {}{}",
+                     "mount = '{}', telescope = '{}', dish = {}, settling = {}, expires = {}{}{}",
                      path.delay, checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount,
-                     design_.telescope, design_.dish_m,
-                     1 + divide_up(2 * max_delay(), design_.channels * kSpectraPerRound), control));
+                     design_.telescope, design_.dishes_m[0],
+                     1 + divide_up(2 * max_delay(), design_.channels * kSpectraPerRound), expires(), unusual_antennas(),
+                     control));
     std::size_t frame = sizeof(Label);
     for (std::size_t band = division_.first_band(number); band < division_.first_band(number + 1); ++band) {
       frame += result_bytes(band);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "radio/correlator/lines.hpp"
@@ -23,21 +24,18 @@ Layout spiral_layout(std::size_t count, double radius_m) {
   return layout;
 }
 
-Layout parse_layout(const std::string& text, const std::string& path) {
-  Layout layout;
-  for_each_line(text, path, [&](Words words) {
-    insist(words.size() == 4, "write a name, then metres east, north and up");
-    layout.push_back(
-        {words[0], {number_in<double>(words[1]), number_in<double>(words[2]), number_in<double>(words[3])}});
-  });
-  return layout;
+std::string node_name_for(std::string name) {
+  std::ranges::replace_if(
+      name, [](char letter) { return letter == '.' || letter == ' '; }, '_');
+  return name;
 }
 
 std::string input_name(const std::string& antenna, std::size_t polarisation, std::size_t polarisations) {
   return polarisations == 1 ? antenna : antenna + (polarisation == 0 ? "_x" : "_y");
 }
 
-std::vector<std::size_t> inputs_named(const std::vector<std::string>& inputs, const std::string& name) {
+std::vector<std::size_t> inputs_named(const std::vector<std::string>& inputs, const std::string& written) {
+  const std::string name = node_name_for(written);
   std::vector<std::size_t> found;
   for (std::size_t input = 0; input < inputs.size(); ++input) {
     const std::string& own = inputs[input];

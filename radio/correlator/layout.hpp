@@ -1,6 +1,7 @@
 // Where an array's antennas stand.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,19 +11,20 @@ namespace tidelock::radio {
 
 struct Station {
   std::string name;
-  Vector position;  // Metres east, north and up.
+  Vector position;                                  // Metres east, north and up.
+  std::map<std::string, std::string> columns = {};  // All that its line of the layout file says, by title.
 };
 using Layout = std::vector<Station>;
 
 // A sunflower spiral on uneven ground, dense in the middle. No two baselines are alike, which keeps sidelobes low.
 Layout spiral_layout(std::size_t count, double radius_m);
 
-// A line for each antenna: its name, then metres east, north and up. `#` starts a comment. Throws BadInput.
-Layout parse_layout(const std::string& text, const std::string& path);
+// An antenna's name may have dots and spaces, and a node's may not. They become '_'.
+std::string node_name_for(std::string name);
 
 // An antenna with two polarisations has two inputs in a row, NAME_x and NAME_y.
 std::string input_name(const std::string& antenna, std::size_t polarisation, std::size_t polarisations);
 // The positions among `inputs` that a name stands for: an input's, an antenna's, or `all`. Throws BadInput.
-std::vector<std::size_t> inputs_named(const std::vector<std::string>& inputs, const std::string& name);
+std::vector<std::size_t> inputs_named(const std::vector<std::string>& inputs, const std::string& written);
 
 }  // namespace tidelock::radio

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <functional>
 #include <iterator>
 #include <span>
 #include <sstream>
@@ -15,25 +16,17 @@ namespace tidelock::radio {
 
 using Words = std::span<const std::string>;
 
-// `#` starts a comment.
-inline std::vector<std::string> words_of(const std::string& line) {
-  std::istringstream words(line.substr(0, line.find('#')));
-  return {std::istream_iterator<std::string>(words), {}};
-}
+// Without a byte order mark, and with ASCII's line ends, spaces and minus signs.
+std::string plain_text(std::string text);
 
-// Hands `take` the words of each line that has any, and puts the file and the line before its complaints.
-template <class Take>
-void for_each_line(const std::string& text, const std::string& path, Take take) {
-  std::istringstream lines(text);
-  std::size_t number = 1;
-  for (std::string line; std::getline(lines, line); ++number) {
-    try {
-      if (const auto words = words_of(line); !words.empty()) take(Words(words));
-    } catch (const BadInput& error) {
-      throw BadInput(fmt::format("{}:{}: {}", path, number, error.what()));
-    }
-  }
-}
+// `#` starts a comment. A date and the time of day after it are one word.
+std::vector<std::string> words_of(const std::string& line);
+
+// These put the file and the line before the complaints of `take`. The second gives it the words of each line that has
+// any.
+void for_each_raw_line(const std::string& text, const std::string& path,
+                       const std::function<void(const std::string&)>& take);
+void for_each_line(const std::string& text, const std::string& path, const std::function<void(Words)>& take);
 
 template <class Number>
 Number number_in(std::string_view word) {
@@ -41,7 +34,8 @@ Number number_in(std::string_view word) {
   Number number = 0;
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), number);
   if (error == std::errc() && end == digits.data() + digits.size()) return number;
-  throw BadInput(fmt::format("'{}' is not a {}", word, std::is_integral_v<Number> ? "count" : "number"));
+  throw BadInput(fmt::format("'{}' is not a {}{}", word, std::is_integral_v<Number> ? "count" : "number",
+                             word.find(',') == std::string_view::npos ? "" : "; write it with no comma, as 1234.5"));
 }
 
 inline void insist(bool holds, const std::string& remedy) {

@@ -4,23 +4,26 @@
 #include <cmath>
 #include <cstring>
 
+#include "radio/correlator/angles.hpp"
 #include "radio/correlator/astrometry.hpp"
+#include "radio/correlator/table.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/stages/schedule.hpp"
 
 namespace tidelock::radio {
 namespace {
 
-double sexagesimal(const std::string& word) {
-  std::istringstream parts(word);
-  double value = 0;
-  double unit = 1;
-  for (std::string part; std::getline(parts, part, ':'); unit /= 60) {
-    const auto count = number_in<double>(part);
-    insist(unit == 1 || (count >= 0 && count < 60), fmt::format("'{}' has minutes or seconds beyond 0 to 60", word));
-    value += unit * std::abs(count);
-  }
-  return word.starts_with('-') ? -value : value;
+double seconds_from(std::int64_t start, Duration time) {
+  return static_cast<double>(time / 1s - start) + to_seconds(time % 1s);
+}
+
+// A catalogue's "19 39 25.03 -63 42 45.6" is two angles.
+std::vector<std::string> with_whole_angles(Words words) {
+  if (words.size() < 7) return {words.begin(), words.end()};
+  std::vector<std::string> joined = {words[0], fmt::to_string(fmt::join(words.subspan(1, 3), " ")),
+                                     fmt::to_string(fmt::join(words.subspan(4, 3), " "))};
+  joined.insert(joined.end(), words.begin() + 7, words.end());
+  return joined;
 }
 
 bool fits_a_field(char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::strchr("+-_.", c); }
@@ -29,7 +32,7 @@ bool fits_a_field(char c) { return std::isalnum(static_cast<unsigned char>(c)) !
 
 Round ScanClock::round_at(const std::string& time) const {
   const double seconds =
-      time.starts_with('+') ? number_in<double>(time) : static_cast<double>(parse_utc(time) - observation.start);
+      time.starts_with('+') ? number_in<double>(time) : seconds_from(observation.start, parse_exact_utc(time));
   insist(seconds >= 0, fmt::format("{} is before the observation starts", time));
   insist(seconds < observation.lasts_seconds(),
          fmt::format("{} is after the delay model ends; `correlator --days` makes it longer", time));
@@ -39,7 +42,7 @@ Round ScanClock::round_at(const std::string& time) const {
 }
 
 Direction parse_direction(const std::string& ra, const std::string& dec) {
-  return {sexagesimal(ra) * (ra.find(':') == std::string::npos ? 1 : 15), sexagesimal(dec)};
+  return {parse_right_ascension(ra), parse_degrees(dec)};
 }
 
 Scan make_scan(Round from, const std::string& field, Direction centre, Intent intent, const Observation& observation) {
@@ -54,9 +57,10 @@ Scan make_scan(Round from, const std::string& field, Direction centre, Intent in
   return scan;
 }
 
-Scan parse_scan(Round from, Words words, const Observation& observation) {
-  if (words.size() == 1 && words[0] == "idle") return make_scan(from, "idle", {}, Intent::idle, observation);
-  const std::string intent = words.size() == 4 ? words[3] : "target";
+Scan parse_scan(Round from, Words after_time, const Observation& observation) {
+  const std::vector<std::string> words = with_whole_angles(after_time);
+  if (words.size() == 1 && title_of(words[0]) == "idle") return make_scan(from, "idle", {}, Intent::idle, observation);
+  const std::string intent = words.size() == 4 ? title_of(words[3]) : "target";
   insist((words.size() == 3 || words.size() == 4) && (intent == "target" || intent == "calibrator"),
          fmt::format("write a scan as {}", kScanForms));
   return make_scan(from, words[0], parse_direction(words[1], words[2]),
@@ -65,8 +69,15 @@ Scan parse_scan(Round from, Words words, const Observation& observation) {
 
 std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock) {
   std::vector<Scan> scans;
-  for_each_line(text, path, [&](Words words) {
-    const Scan scan = parse_scan(clock.round_at(words[0]), words.subspan(1), clock.observation);
+  const std::vector<Column> columns = {{{"time", "utc", "start", "starttime"}, {"utc"}},
+                                       {{"field", "name", "source", "target"}, {"name"}},
+                                       {{"ra", "raj2000", "rightascension"}, {"deg", "degrees", "hms"}},
+                                       {{"dec", "decj2000", "dej2000", "declination"}, kDegrees},
+                                       {{"intent", "type"}}};
+  for_each_row(text, path, ShortRows::allowed, [&](const Row& row) {
+    const std::vector<std::string> words = row.in_order(columns, 4);
+    insist(!words.empty(), fmt::format("write a scan as {}", kScanForms));
+    const Scan scan = parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
     insist(scans.empty() || scans.back().from < scan.from, "begin each scan at least an integration after the last");
     scans.push_back(scan);
   });

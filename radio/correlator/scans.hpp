@@ -7,6 +7,7 @@
 namespace tidelock::radio {
 
 inline constexpr const char* kScanForms = "TIME FIELD RA DEC [calibrator], or TIME idle";
+inline constexpr const char* kDefaultField = "zenith";  // Of a graph that was given none.
 
 // Turns times into rounds. It keeps a reference to the observation, which needs its ephemeris.
 struct ScanClock {
@@ -19,7 +20,7 @@ struct ScanClock {
   Round round_at(const std::string& time) const;
 };
 
-// In degrees, or as hours:minutes:seconds and degrees:minutes:seconds. Throws BadInput.
+// In any of the forms of angles.hpp. Throws BadInput.
 Direction parse_direction(const std::string& ra, const std::string& dec);
 
 // These throw BadInput, also for a field that never rises.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "core/error.hpp"
@@ -50,10 +52,19 @@ std::string to_json(const SkyModel& sky) {
   return nlohmann::ordered_json{{"beam_deg", sky.beam_deg}, {"sources", sources}}.dump(2) + "\n";
 }
 
-std::vector<double> to_parameter(const SkyModel& sky) {
+// The stage's X points north and its Y east, so the sky is turned, and if need be mirrored, to suit the real feeds.
+std::vector<double> to_parameter(const SkyModel& sky, const FeedAngles& feeds) {
   std::vector<double> values;
-  for (const Source& source : sky.sources)
+  for (Source source : sky.sources) {
+    if (feeds != FeedAngles{}) {
+      const Phasor linear = Phasor{source.q, source.u} * phasor_of_degrees(-2 * feeds.x_deg);
+      const double size = std::sqrt(source.q * source.q + source.u * source.u);
+      source.q = std::clamp(linear.re, -size, size);  // Or rounding could leave it more than wholly polarised.
+      source.u = linear.im * feeds.hand();
+      source.v *= feeds.hand();
+    }
     values.insert(values.end(), {source.place.ra_deg, source.place.dec_deg, source.flux, source.q, source.u, source.v});
+  }
   return values;
 }
 

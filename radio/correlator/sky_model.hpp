@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "radio/correlator/feed_angles.hpp"
 #include "radio/stages/geometry.hpp"
 
 namespace tidelock::radio {
@@ -28,6 +29,6 @@ SkyModel default_sky(Direction centre);
 
 SkyModel parse_sky(const std::string& json, const std::string& path);  // Throws BadInput.
 std::string to_json(const SkyModel& sky);
-std::vector<double> to_parameter(const SkyModel& sky);  // The `sources` of the sky stage.
+std::vector<double> to_parameter(const SkyModel& sky, const FeedAngles& feeds = {});  // The `sources` of the sky stage.
 
 }  // namespace tidelock::radio

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 #include <optional>
 
-#include "radio/correlator/lines.hpp"
+#include "radio/correlator/table.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -33,14 +34,35 @@ std::optional<std::string> value_of(const std::string& field, std::size_t input,
   return std::nullopt;
 }
 
+// The command goes to a shell, in whatever quotes its writer chose, so a value may have nothing that a shell acts on.
+std::optional<std::string> cell_of(const std::string& field, const Station& antenna, std::size_t polarisation) {
+  const std::string title = title_of(field);
+  for (const std::string& key : {title + "xy"[polarisation], title}) {
+    const auto cell = antenna.columns.find(key);
+    if (title.empty() || cell == antenna.columns.end()) continue;
+    const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || std::strchr("+-_.:/@%,=[]", c); };
+    insist(!cell->second.empty() && std::ranges::all_of(cell->second, is_plain),
+           fmt::format("--source has {{{}}}, which for antenna {} is '{}'; use letters, digits and +-_.:/@%,=[]", field,
+                       antenna.name, cell->second));
+    return cell->second;
+  }
+  insist(field != "station" && field != "sender" && field != "address",
+         fmt::format("--source has {{{0}}}, but the layout gives antenna {1} none; add a column `{0}`, or {0}=VALUE",
+                     field, antenna.name));
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::string source_of_input(const std::string& pattern, std::size_t input, std::size_t polarisations) {
+std::string source_of_input(const std::string& pattern, std::size_t input, std::size_t polarisations,
+                            const Station& antenna) {
   std::string command = pattern;
   for (std::size_t end = command.find('}'); end != std::string::npos; end = command.find('}', end + 1)) {
     const std::size_t at = command.rfind('{', end);
     if (at == std::string::npos) continue;
-    const auto value = value_of(command.substr(at + 1, end - at - 1), input, polarisations);
+    const std::string field = command.substr(at + 1, end - at - 1);
+    std::optional<std::string> value = value_of(field, input, polarisations);
+    if (!value && (at == 0 || command[at - 1] != '$')) value = cell_of(field, antenna, input % polarisations);
     if (!value) continue;
     command.replace(at, end + 1 - at, *value);
     end = at;

@@ -21,7 +21,7 @@ struct Flagging {
 MeasurementSet::Description describe(const Correlator& correlator);
 
 // A row for each pair of antennas. The data is the mean product, where 1 is the power of a receiver at its nominal
-// level. A weight is the share of the integration that was good, or 0 where it is flagged.
+// level. A weight is 1 / the variance, by the radiometer equation and the inputs' measured powers.
 MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration& integration,
                                  const Flagging& flagging);
 

@@ -56,6 +56,11 @@ std::vector<std::string> Exporter::finish() {
                                     fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}",
                                                 run_, correlator_.output, rounds.first, rounds.end, sha256_.so_far())};
   if (!set_->doubt().empty()) lines.push_back(set_->doubt());
+  if (const FeedAngles& feeds = correlator_.feeds; correlator_.polarisations == 2 && feeds != FeedAngles{}) {
+    lines.push_back(
+        fmt::format("X is {:g} and Y {:g} degrees east of north; Q, U and V need software that allows for that",
+                    feeds.x_deg, feeds.y_deg));
+  }
   for (std::size_t input = 0; input < losses_.size(); ++input) {
     const auto& [total, flagged] = losses_[input];
     const std::string& name = correlator_.inputs[input].name;

@@ -64,14 +64,14 @@ void describe_antennas(MS& set, const Description& description) {
     antennas.type().put(row, "GROUND-BASED");
     antennas.mount().put(row, description.mount);
     antennas.position().put(row, to_vector(description.positions[row]));
-    antennas.dishDiameter().put(row, description.dish_m);
+    antennas.dishDiameter().put(row, description.dishes_m[row]);
   }
 }
 
 void describe_feeds(MS& set, const Description& description) {
   const int count = description.polarisations;
   Vector<casacore::String> names{"X", "Y"};
-  Vector<double> angles{0.0, M_PI / 2};
+  Vector<double> angles{description.feed_angles_rad[0], description.feed_angles_rad[1]};
   names.resize(count, true);
   angles.resize(count, true);
   set.feed().addRow(description.antennas.size(), true);
@@ -99,7 +99,7 @@ void describe_band(MS& set, const Description& description) {
   band.measFreqRef().put(0, casacore::MFrequency::TOPO);
   band.chanFreq().put(0, Vector<double>(description.channels_hz));
   band.chanWidth().put(0, widths);
-  band.effectiveBW().put(0, widths);
+  band.effectiveBW().put(0, Vector<double>(channels, description.noise_width_hz));
   band.resolution().put(0, widths);
   band.totalBandwidth().put(0, description.channel_width_hz * static_cast<double>(channels));
   band.netSideband().put(0, 1);
@@ -145,26 +145,32 @@ void put_coordinates(casacore::MSMainColumns& columns, casacore::rownr_t at, con
   columns.processorId().put(at, -1);
 }
 
-// Returns the largest mean weight of any product.
-float put_data(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Row& row,
-               ssize_t products) {
+// As in CASA, WEIGHT and SIGMA are those of one typical channel, and not of the whole band.
+void put_data(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Row& row,
+              ssize_t products) {
   const IPosition shape{products, static_cast<ssize_t>(row.data.size()) / products};
   const casacore::Array<float> weights(shape, row.weights.data());
-  Vector<float> means(products, 0.0F);
+  Vector<float> medians(products, 0.0F);
   Vector<float> sigmas(products, 1.0F);
+  std::vector<float> good;
   for (ssize_t product = 0; product < products; ++product) {
-    for (std::size_t i = product; i < row.weights.size(); i += products) means(product) += row.weights[i];
-    means(product) /= static_cast<float>(shape[1]);
-    if (means(product) > 0) sigmas(product) = 1 / std::sqrt(means(product));
+    good.clear();
+    for (std::size_t i = product; i < row.weights.size(); i += products) {
+      if (row.weights[i] > 0) good.push_back(row.weights[i]);
+    }
+    if (good.empty()) continue;
+    const auto middle = good.begin() + static_cast<ssize_t>(good.size() / 2);
+    std::nth_element(good.begin(), middle, good.end());
+    medians(product) = *middle;
+    sigmas(product) = 1 / std::sqrt(*middle);
   }
-  const float best = *std::max_element(means.begin(), means.end());
+  columns.exposure().put(at, row.exposure);
   columns.data().put(at, casacore::Array<casacore::Complex>(shape, row.data.data()));
   columns.weightSpectrum().put(at, weights);
   columns.flag().put(at, weights == 0.0F);
-  columns.flagRow().put(at, best == 0);
-  columns.weight().put(at, means);
+  columns.flagRow().put(at, allEQ(medians, 0.0F));
+  columns.weight().put(at, medians);
   columns.sigma().put(at, sigmas);
-  return best;
 }
 
 }  // namespace
@@ -224,7 +230,7 @@ void MeasurementSet::add(const Moment& moment) {
   for (const Row& row : moment.rows) {
     put_coordinates(columns, at, moment, row);
     columns.fieldId().put(at, field);
-    columns.exposure().put(at, moment.interval * put_data(columns, at, row, products_));
+    put_data(columns, at, row, products_);
     ++at;
   }
   const Vector<double> range{columns.time()(0) - moment.interval / 2, moment.time + moment.interval / 2};

@@ -26,10 +26,12 @@ class MeasurementSet {
     std::vector<std::string> antennas;
     std::vector<std::array<double, 3>> positions;  // Likewise.
     std::string mount;
-    double dish_m = 0;
+    std::vector<double> dishes_m;
+    std::array<double, 2> feed_angles_rad = {};
     int polarisations = 1;  // One is written as Stokes I, and two as XX, XY, YX and YY.
     std::vector<double> channels_hz;
     double channel_width_hz = 0;
+    double noise_width_hz = 0;
     double start = 0;
   };
 
@@ -38,7 +40,8 @@ class MeasurementSet {
     int second = 0;
     std::array<double, 3> uvw = {};         // J2000: the first antenna less the second.
     std::vector<std::complex<float>> data;  // [channels][products]
-    std::vector<float> weights;             // Likewise; 0 flags it.
+    std::vector<float> weights;             // Likewise: 1 / the variance of each part of a value. 0 flags it.
+    double exposure = 0;  // The seconds that went into a value, as the mean of those that are not flagged.
   };
 
   // The rows of one integration.

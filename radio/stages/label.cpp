@@ -5,7 +5,8 @@
 //   params  those of a Schedule; `lag`; `design` and `graph_checksum`, for the Label; `control`; `orders`: see
 //   orders.hpp; `settling`, the
 //           rounds that it takes to fill a new filter bank's ring; and, only for those
-//           who read the graph, `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's
+//           who read the graph, `polarisations`, `mount`, `telescope`, `dish` or each antenna's `dishes`, in metres,
+//           `feed_angles`, in degrees, the round at which the delay model `expires`, and the attendant's
 //           `lead` and `flag_silent`, in seconds
 #include <algorithm>
 #include <cstring>
@@ -118,6 +119,9 @@ StageType label_type() {
                                           {"mount", Kind::text, std::string("alt-az")},
                                           {"telescope", Kind::text, std::string()},
                                           {"dish", Kind::real, 1.0},
+                                          {"dishes", Kind::reals, std::vector<double>{}},
+                                          {"feed_angles", Kind::reals, std::vector<double>{0, 90}},
+                                          {"expires", Kind::integer, 0, 0, INT64_MAX},
                                           {"lead", Kind::real, 0.5},
                                           {"flag_silent", Kind::real, 0.0}}),
           .check = check,

@@ -72,6 +72,17 @@ double delay_loss(std::size_t taps, double spectra) {
   return steepness * points * points / 2;
 }
 
+double noise_bandwidth(std::size_t taps) {
+  const std::vector<double> weights = windowed_sinc(taps * kPointsATap, taps, 1);
+  double variance = 1;
+  for (std::size_t apart = kPointsATap; apart < weights.size(); apart += kPointsATap) {
+    double shared = 0;
+    for (std::size_t n = apart; n < weights.size(); ++n) shared += weights[n] * weights[n - apart];
+    variance += 2 * shared * shared;
+  }
+  return 1 / variance;
+}
+
 Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
     : channels_(channels), taps_(taps), real_(real), reversed_(channels), scratch_(channels) {
   shift_window(0);

@@ -10,6 +10,9 @@ namespace tidelock::radio {
 double shift_loss(std::size_t taps, double channels);
 // The same, if one is late by a small part of the time between two spectra.
 double delay_loss(std::size_t taps, double spectra);
+// A channel's noise bandwidth, as a share of the channels' spacing. Spectra overlap, so a sum of many is as noisy as
+// one of only this share of them would be if they did not.
+double noise_bandwidth(std::size_t taps);
 
 class Polyphase {
  public:

@@ -8,6 +8,7 @@
 #include "graph/graph_file.hpp"
 #include "graph/placement.hpp"
 #include "radio/correlator/integrations.hpp"
+#include "radio/correlator/layout_file.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -112,7 +113,7 @@ TEST(Design, EveryStageSurvivesBeingSavedAndRestoredAndAnyGroupingOfRounds) {
 }
 
 TEST(Layout, AFaultyLineIsNamed) {
-  EXPECT_EQ(parse_layout("# east north up\n\nhill 1 2.5 -3  # far\n", "f")[0].position, (Vector{1, 2.5, -3}));
+  EXPECT_EQ(parse_layout("# east north up\n\nhill 1 2.5 -3  # far\n", "f").antennas[0].position, (Vector{1, 2.5, -3}));
   EXPECT_THAT([] { parse_layout("a 1 2 3\nb 1 2\n", "f"); },
               testing::ThrowsMessage<BadInput>(testing::StartsWith("f:2:")));
 }

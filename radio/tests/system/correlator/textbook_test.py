@@ -73,7 +73,13 @@ class Simulated(Scratch):
         first, second = rows.getcol("ANTENNA1"), rows.getcol("ANTENNA2")
         weights = records["weight"][np.arange(18) // 6, :, second * (second + 1) // 2 + first] / 128
         self.assertTrue(weights[0, 0] == 0 < weights[6, 0] < weights[12, 0] == 1)
-        np.testing.assert_array_equal(rows.getcol("WEIGHT_SPECTRUM")[:, :, 0], weights)
+        exposures = weights * rows.getcol("INTERVAL")[:, None]
+        np.testing.assert_allclose(rows.getcol("EXPOSURE"), exposures[:, 0], rtol=1e-12)
+        powers = rows.getcol("DATA")[first == second, :, 0].real.reshape(3, 3, -1)
+        both = powers[np.arange(18) // 6, first] * powers[np.arange(18) // 6, second]
+        widths = table(rows.name() + "/SPECTRAL_WINDOW", ack=False).getcell("EFFECTIVE_BW", 0)
+        np.testing.assert_allclose(rows.getcol("WEIGHT_SPECTRUM")[:, :, 0] * both,
+                                   np.where(first == second, 1, 2)[:, None] * widths * exposures, rtol=1e-6)
         np.testing.assert_array_equal(rows.getcol("FLAG")[:, :, 0], weights == 0)
         np.testing.assert_allclose(rows.getcol("TIME"), 61406 * 86400, rtol=0, atol=0.002)
         places, advances = antennas.getcol("POSITION"), self.array.advances(*CENTRE, 0)

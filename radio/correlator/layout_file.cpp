@@ -1,0 +1,189 @@
+#include "radio/correlator/layout_file.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "radio/correlator/angles.hpp"
+#include "radio/correlator/table.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+using Settings = std::map<std::string, std::string>;
+
+struct Axes {
+  std::array<Column, 3> columns;
+  std::optional<LayoutFrame> frame;  // X, Y and Z could be in any.
+};
+
+const std::vector<Axes> kAxes = {
+    {{{{{"east", "e"}, kMetres}, {{"north", "n"}, kMetres}, {{"up", "u", "height", "h"}, kMetres}}}, LayoutFrame::enu},
+    {{{{{"x", "itrfx", "ecefx"}, kMetres}, {{"y", "itrfy", "ecefy"}, kMetres}, {{"z", "itrfz", "ecefz"}, kMetres}}},
+     {}},
+    {{{{{"latitude", "lat"}, kDegrees},
+       {{"longitude", "lon", "long"}, kDegrees},
+       {{"height", "h", "altitude", "alt", "elevation", "elev"}, kMetres}}},
+     LayoutFrame::wgs84}};
+// The first that a file has names its antennas.
+const std::vector<Column> kNames = {{{"name", "names", "antennaname", "antname"}},
+                                    {{"antenna", "ant"}},
+                                    {{"tile"}},
+                                    {{"pad"}},
+                                    {{"station"}},
+                                    {{"id"}},
+                                    {{"number", "numbers"}}};
+constexpr const char* kRemedy =
+    "say what they are, with --layout-frame enu, itrf-offsets, or wgs84 for degrees of latitude and longitude";
+const Column kDiameter = {{"diameter", "diam", "dishdiam", "dishdiameter"}, kMetres};
+
+// CASA's files have comments such as "# coordsys=LOC (local tangent plane)".
+Settings settings_in(const std::string& text, const std::string& path) {
+  Settings settings;
+  for_each_raw_line(text, path, [&](const std::string& line) {
+    const std::size_t equals = line.find('=');
+    if (!line.starts_with('#') || equals == std::string::npos) return;
+    const std::vector<std::string> words = words_of(line.substr(equals + 1));
+    if (!words.empty()) settings.emplace(title_of(line.substr(0, equals)), words[0]);
+  });
+  return settings;
+}
+
+double metres_in(const std::string& cell) {
+  const auto metres = number_in<double>(cell);
+  insist(std::abs(metres) <= 2e7, fmt::format("'{}' is no distance on the Earth, in metres", cell));
+  return metres;
+}
+
+class LayoutReader {
+ public:
+  LayoutReader(const Settings& settings, std::optional<Site> site, std::optional<LayoutFrame> frame)
+      : is_casas_(settings.contains("coordsys")), frame_(frame), file_{.site = site} {
+    if (!is_casas_) return;
+    if (settings.contains("observatory")) file_.telescope = settings.at("observatory");
+    const std::string system = title_of(settings.at("coordsys"));
+    const bool is_local = system.starts_with("loc");
+    insist(is_local || system == "xyz",
+           fmt::format("coordsys={} is not supported; convert it to XYZ, which is the ITRF", settings.at("coordsys")));
+    insist(!is_local || site, "its places are counted from the observatory's own; give that as --site");
+    declare(is_local ? LayoutFrame::enu : LayoutFrame::itrf);
+  }
+
+  void add(Row row) {
+    insist(places_.size() < kMaxInputs, fmt::format("give at most {} antennas", kMaxInputs));
+    has_header_ = !row.titles.empty();
+    if (!has_header_) give_titles(row);
+    is_pyuvdatas_ = has_header_ && row.titles.size() == 5 && row.find(kNames.front()) && row.find(kNames.back());
+    places_.push_back(place_in(row));
+    Station antenna = {.name = name_in(row)};
+    for (std::size_t at = 0; at < row.cells.size(); ++at) antenna.columns[row.titles[at]] = row.cells[at];
+    file_.antennas.push_back(std::move(antenna));
+    if (const auto diameter = row.find(kDiameter)) file_.dishes_m.push_back(metres_in(*diameter));
+  }
+
+  LayoutFile finish() && {
+    insist(!places_.empty(), "it has no antennas; write a line for each: a name, then metres east, north and up");
+    insist(file_.dishes_m.empty() || file_.dishes_m.size() == places_.size(), "give every antenna a diameter, or none");
+    const bool is_certain = frame_ || are_in_itrf(places_);
+    file_.site = make_local(places_, frame_ ? *frame_ : likely_frame(), file_.site);
+    if (!is_certain) check_ground();
+    for (std::size_t at = 0; at < places_.size(); ++at) file_.antennas[at].position = places_[at];
+    return std::move(file_);
+  }
+
+ private:
+  void declare(LayoutFrame frame) {
+    insist(frame_.value_or(frame) == frame, "the file gives another frame than --layout-frame does; leave that out");
+    frame_ = frame;
+  }
+
+  // Ours are NAME A B C, and CASA's X Y Z DIAMETER [PAD ...]. Either may end with words such as station=Ef.
+  void give_titles(Row& row) const {
+    const auto has_title = [](const std::string& cell) { return cell.find('=') != std::string::npos; };
+    const auto titled = std::ranges::find_if(row.cells, has_title);
+    const Words plain(row.cells.begin(), titled);
+    const bool ends_with_name =
+        plain.size() > 4 && std::ranges::all_of(plain.first(4), begins_as_number) && !begins_as_number(plain[4]);
+    insist(plain.size() == 4 || (plain.size() > 4 && (is_casas_ || ends_with_name)),
+           is_casas_ ? "write X, Y, Z, a diameter and a name"
+                     : "write a name, then metres east, north and up; or name the columns in a header");
+    row.titles = {"name", "x", "y", "z"};
+    if (is_casas_ || ends_with_name) row.titles = {"x", "y", "z", "diameter", "name"};
+    row.titles.resize(plain.size());
+    for (std::string& cell : std::span(titled, row.cells.end())) {
+      insist(has_title(cell), fmt::format("write '{}' as TITLE=VALUE", cell));
+      row.titles.push_back(title_of(cell.substr(0, cell.find('='))));
+      cell.erase(0, cell.find('=') + 1);
+    }
+  }
+
+  Vector place_in(const Row& row) {
+    const auto has = [&](const Axes& axes) {
+      return std::ranges::all_of(axes.columns, [&](const Column& column) { return row.find(column).has_value(); });
+    };
+    const auto axes = std::ranges::find_if(kAxes, has);
+    insist(axes != kAxes.end(),
+           fmt::format("the header has {}; name the columns east, north and up, or x, y and z, in metres, or latitude, "
+                       "longitude and height",
+                       fmt::join(row.titles, ", ")));
+    if (axes->frame) declare(*axes->frame);
+    const auto cell = [&](std::size_t axis) { return row.find(axes->columns[axis]).value_or(""); };
+    if (frame_ != LayoutFrame::wgs84) return {metres_in(cell(0)), metres_in(cell(1)), metres_in(cell(2))};
+    const Vector place = {parse_latitude(cell(0)), parse_longitude(cell(1)), metres_in(cell(2))};
+    insist(std::abs(place[0]) <= 90 && std::abs(place[1]) <= 360,
+           "give a latitude, within 90 degrees, and a longitude");
+    return place;
+  }
+
+  std::string name_in(const Row& row) const {
+    const auto column = std::ranges::find_if(kNames, [&](const Column& each) { return row.find(each).has_value(); });
+    if (column == kNames.end()) return fmt::format("ant{}", file_.antennas.size());
+    std::string name = node_name_for(row.find(*column).value_or(""));
+    const auto fits = [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '_' || letter == '-'; };
+    insist(!name.empty() && std::ranges::all_of(name, fits),
+           fmt::format("'{}' is no name for an antenna; use letters, digits, '_' and '-'", name));
+    insist(std::ranges::count(file_.antennas, name, &Station::name) == 0, fmt::format("{} is listed twice", name));
+    return name;
+  }
+
+  LayoutFrame likely_frame() const {
+    if (are_in_itrf(places_)) return LayoutFrame::itrf;
+    if (is_pyuvdatas_) return LayoutFrame::itrf_offsets;
+    insist(!has_header_, fmt::format("x, y and z could be local or on the ITRF's axes; {}", kRemedy));
+    return LayoutFrame::enu;
+  }
+
+  void check_ground() const {
+    const std::string doubt = doubt_about_local(places_);
+    insist(doubt.empty(),
+           fmt::format("if its numbers were {}, {}; {}",
+                       is_pyuvdatas_ ? "ITRF offsets from --site" : "metres east, north and up", doubt, kRemedy));
+  }
+
+  const bool is_casas_;
+  bool has_header_ = false;
+  bool is_pyuvdatas_ = false;
+  std::optional<LayoutFrame> frame_;
+  std::vector<Vector> places_;
+  LayoutFile file_;
+};
+
+template <class Act>
+auto naming(const std::string& path, Act act) {
+  try {
+    return act();
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+}  // namespace
+
+LayoutFile parse_layout(const std::string& text, const std::string& path, std::optional<Site> site,
+                        std::optional<LayoutFrame> frame) {
+  const Settings settings = settings_in(text, path);
+  LayoutReader reader = naming(path, [&] { return LayoutReader(settings, site, frame); });
+  for_each_row(text, path, ShortRows::refused, [&](const Row& row) { reader.add(row); });
+  return naming(path, [&] { return std::move(reader).finish(); });
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,21 @@
+// Reads where the antennas stand, from our own files and those of CASA, pyuvdata and pyuvsim. docs/correlator.md has
+// the forms, and journal/observatory/layouts-say-their-frame.md the reasons.
+#pragma once
+
+#include "radio/correlator/layout.hpp"
+#include "radio/correlator/layout_frames.hpp"
+
+namespace tidelock::radio {
+
+struct LayoutFile {
+  Layout antennas;
+  std::optional<Site> site;           // That their places are counted from, if it was given or follows from the file.
+  std::string telescope = {};         // If the file names it.
+  std::vector<double> dishes_m = {};  // By antenna, if the file has them.
+};
+
+// `site` and `frame` are what the user has said. A frame that is in doubt is refused, with BadInput.
+LayoutFile parse_layout(const std::string& text, const std::string& path, std::optional<Site> site = {},
+                        std::optional<LayoutFrame> frame = {});
+
+}  // namespace tidelock::radio

@@ -1,0 +1,41 @@
+// Layouts, schedules and gains, as an editor, a spreadsheet or another program saves them.
+#pragma once
+
+#include <optional>
+
+#include "radio/correlator/lines.hpp"
+
+namespace tidelock::radio {
+
+// The titles that a column goes by, and the units that may follow one. Any other unit makes it another column.
+struct Column {
+  std::vector<std::string> titles;
+  std::vector<std::string> units = {};
+};
+inline const std::vector<std::string> kMetres = {"m", "metres", "meters"};
+inline const std::vector<std::string> kDegrees = {"deg", "degrees", "dms"};
+
+struct Row {
+  std::vector<std::string> titles;  // As title_of() gives them, one for each cell; or none, if the file has no header.
+  std::vector<std::string> cells;
+
+  std::optional<std::string> find(const Column& column) const;
+  // The cells as a file with no header would have them, less any empty ones at the end. Throws BadInput if the header
+  // lacks one of the first `needed` columns, or has any other.
+  std::vector<std::string> in_order(std::span<const Column> columns, std::size_t needed) const;
+};
+
+// Its letters and digits, in lower case: "East (m)" and "east_m" are both "eastm".
+std::string title_of(const std::string& text);
+bool begins_as_number(const std::string& cell);
+
+// Between spaces, nothing shows which cell a short row lacks. That is safe only if no value could pass for another.
+enum class ShortRows { allowed, refused };
+
+// Cells are divided by semicolons, commas, tabs or spaces, and may be quoted. A first row in which nothing begins as a
+// number is a header, or a caption if a longer such row follows. `#` starts a comment. It puts the file and the line
+// before the complaints of `take`.
+void for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
+                  const std::function<void(const Row&)>& take);
+
+}  // namespace tidelock::radio

@@ -1,0 +1,105 @@
+#include "radio/correlator/layout_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include "core/error.hpp"
+#include "radio/correlator/source_template.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+using testing::DoubleNear;
+using testing::HasSubstr;
+using testing::Pointwise;
+using testing::ThrowsMessage;
+
+TEST(LayoutFile, IsTheSameHoweverItWasSaved) {
+  for (const char* text : {
+           "a 0 0 0\nb 100.5 -20 1\n",
+           "\uFEFF# east north up\r\na 0 0 0\r\nb 100.5 -20 1",
+           "# x y z\ra\t0\t0\t0\rb\t100.5\t\u221220\u00A01\r",
+           "a, 0, 0, 0,,\n,,,,,\nb, 100.5, -20, +1,,\n",
+           "\"Name\";\"East (m)\";\"North (m)\";\"Up (m)\"\n\"a\";0;0;0\n\"b\";\"100.5\";-20;1\n",
+           "Name Number BeamID E N U\n\na 0 0 0 0 0\nb 1 0 100.5 -20 1\n",
+           "north [m] east [m] height [m] antenna\n0 0 0 a\n-20 1.005e2 1 b\n",
+           ",name,east_m,north_m,up_m,note\n0,a,0,0,0,\n1,b,100.5,-20,1,\"new, and tall\"\n",
+       }) {
+    const Layout layout = parse_layout(text, "f").antennas;
+    ASSERT_EQ(layout.size(), 2U) << text;
+    EXPECT_EQ(layout[0].name + layout[1].name, "ab") << text;
+    EXPECT_EQ(layout[1].position, (Vector{100.5, -20, 1})) << text;
+  }
+}
+
+// At latitude and longitude 0, X is up, Y east and Z north.
+TEST(LayoutFile, OtherFramesAreTurnedToEastNorthAndUp) {
+  for (const char* text : {
+           "a 6378137 0 0\nb 6378138 100 -20\n",
+           "name,number,x,y,z\na,0,6378137,0,0\nb,1,6378138,100,-20\n",
+           "names,numbers,x,y,z\na,0,0,0,0\nb,1,1,100,-20\n",
+           "# observatory=VLA\n# coordsys=XYZ\n6378137 0 0 25. a\n6378138 100 -20 25. b\n",
+           "# coordsys=LOC (local tangent plane)\n# x y z diam pad#\n0 0 0 12. a\n100 -20 1 12. b\n",
+           "6378137 0 0 13.5 a ALT-AZ\n6378138 100 -20 13.5 b ALT-AZ\n",
+           "name lon lat alt\na 0 0 0\nb 0.000898315E 0:00:00.65115S 1\n",
+       }) {
+    const Layout layout = parse_layout(text, "f", Site{}).antennas;
+    EXPECT_EQ(layout.at(1).name, "b") << text;
+    EXPECT_THAT(layout.at(1).position, Pointwise(DoubleNear(1e-3), Vector{100, -20, 1})) << text;
+  }
+}
+
+TEST(LayoutFile, GivesTheSiteTheTelescopeAndTheDishesIfItHasThem) {
+  const LayoutFile file = parse_layout("# observatory=VLA\n# coordsys=XYZ\n50 6378237 0 25\n-50 6378237 0 12\n", "f");
+  EXPECT_EQ(file.site.value_or(Site{}).longitude_deg, 90);
+  EXPECT_EQ(file.site.value_or(Site{}).height_m, 100);
+  EXPECT_EQ(file.telescope, "VLA");
+  EXPECT_THAT(file.dishes_m, testing::ElementsAre(25, 12));
+}
+
+TEST(LayoutFile, WhatCouldBeMisreadIsRefusedByName) {
+  for (const auto& refusal : std::vector<std::pair<std::string, std::string>>{
+           {"a -30.711 21.444 1035\nb -30.710 21.445 1035\n", "--layout-frame"},
+           {"a 116.67 -26.70 0\nb 116.68 -26.71 0\n", "--layout-frame"},
+           {"ef 50.52 6.88 417\nhh -25.89 27.69 1416\n", "--layout-frame"},
+           {"a 542500 6602400 1035\nb 543500 6604400 1040\n", "--layout-frame"},
+           {"a -71 475 68\nb -300 202 -207\n", "the ground would rise"},
+           {"name x y z\na 0 0 0\nb 100 0 0\n", "--layout-frame"},
+           {"name,number,x,y,z\na,0,0,0,0\nb,1,1,100,-20\n", "--site"},
+           {"# coordsys=LOC\n0 0 0 12 a\n", "--site"},
+           {"# coordsys=UTM\n627801 7453100 5029 12 a\n", "coordsys=UTM"},
+           {"name,east (km),north (km),up (km)\na,1,2,0\n", "in metres"},
+           {"name id e n u\na 1 2 0\n", "f:2: this line has 4 values"},
+           {"a;100,5;20;1\n", "no comma"},
+           {"a\t100,5\t20\t1\n", "no comma"},
+           {"a nan 0 0\n", "no distance"},
+           {"a 0 0 0\na 50 0 0\n", "f:2: a is listed twice"},
+           {"a$(b) 0 0 0\n", "no name for an antenna"},
+           {std::string("\xFF\xFE\x61\0", 4), "UTF-16"},
+           {"# nothing\n", "no antennas"},
+       }) {
+    EXPECT_THAT([&] { parse_layout(refusal.first, "f"); }, ThrowsMessage<BadInput>(HasSubstr(refusal.second)))
+        << refusal.first;
+  }
+  EXPECT_THAT([] { parse_layout("a 6378137 0 0\nb 6378138 100 -20\n", "f", Site{-30}); },
+              ThrowsMessage<BadInput>(HasSubstr("km from --site")));
+}
+
+TEST(LayoutFile, ADeclaredFrameIsBelieved) {
+  const std::string text = "a 30 21 0\nb 30.001 21 0\n";
+  EXPECT_EQ(parse_layout(text, "f", {}, LayoutFrame::enu).antennas[1].position, (Vector{30.001, 21, 0}));
+  EXPECT_NEAR(parse_layout(text, "f", Site{30, 21}, LayoutFrame::wgs84).antennas[1].position[1], 110.85, 0.01);
+}
+
+TEST(LayoutFile, ItsColumnsFillInASourcesCommand) {
+  const std::string pattern = "receive {address} {station} {input} ${name} {other}";
+  for (const char* text : {"a 0 0 0 station=Ef address_x=239.0.0.1:7148 address_y=239.0.0.8+7:7148\n",
+                           "name,e,n,u,Station,address\na,0,0,0,Ef,239.0.0.8+7:7148\n"}) {
+    EXPECT_EQ(source_of_input(pattern, 1, 2, parse_layout(text, "f").antennas[0]),
+              "receive 239.0.0.8+7:7148 Ef 1 ${name} {other}");
+  }
+  for (const char* text : {"a 0 0 0\n", "a 0 0 0 station=$(true)\n"})
+    EXPECT_THROW(source_of_input("{station}", 0, 1, parse_layout(text, "f").antennas[0]), BadInput) << text;
+}
+
+}  // namespace
+}  // namespace tidelock::radio
