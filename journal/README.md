@@ -69,6 +69,9 @@ present ones. Begin with the first four.
 - [The delay model: a table of the Earth, not of the antennas](observatory/the-delay-model.md)
 - [Saturation: leave it out, count it, and flag on the count](observatory/saturation.md)
 - [The signs of a Measurement Set](observatory/the-signs-of-a-measurement-set.md)
+- [The weights and the feed angles of a Measurement Set](observatory/weights-and-feed-angles.md)
+- [A layout says its frame, or is refused](observatory/layouts-say-their-frame.md)
+- [A replay's new centre, and scans that were ordered live](observatory/a-replays-new-centre.md)
 - [Turning the fringe for every spectrum](observatory/turning-the-fringe.md)
 - [A replay is told the orders that came before it](observatory/earlier-orders.md)
 - [Telling a silent antenna from a slow cluster](observatory/a-silent-antenna.md)

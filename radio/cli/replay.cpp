@@ -1,11 +1,21 @@
 // What `tidelock replay` must do for a correlator that has a control feed.
+#include <fmt/format.h>
+
 #include "cli/common/handover.hpp"
 #include "radio/correlator/earlier_orders.hpp"
 
 namespace tidelock::cli {
 namespace {
 
-const Handover kHandover(radio::takes_orders, radio::pass_on_orders, "orders");
+void hand_over(const Graph& source, Round cut, const radio::StateOf& state_of, Graph& graph) {
+  radio::pass_on_orders(source, cut, state_of, graph);
+  if (const std::optional<radio::Scan> scan = radio::new_centre(source, graph)) {
+    fmt::print(stderr, "the new centre, {},{}, holds throughout, in place of any scans that were ordered\n",
+               scan->centre.ra_deg, scan->centre.dec_deg);
+  }
+}
+
+const Handover kHandover(radio::takes_orders, hand_over, "orders");
 
 }  // namespace
 }  // namespace tidelock::cli

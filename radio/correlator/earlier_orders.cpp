@@ -1,7 +1,7 @@
 #include "radio/correlator/earlier_orders.hpp"
 
 #include "graph/stage_state.hpp"
-#include "radio/correlator/lines.hpp"
+#include "radio/correlator/scans.hpp"
 #include "radio/stages/orders.hpp"
 
 namespace tidelock::radio {
@@ -64,7 +64,32 @@ void check_numbering(const Graph& source, const Graph& graph) {
   }
 }
 
+std::optional<Setup> label_setup(const Graph& graph) {
+  const auto label = std::ranges::find_if(
+      graph.nodes, [](const NodeSpec& node) { return node.stage == "label" && takes_orders(node); });
+  if (label == graph.nodes.end()) return std::nullopt;
+  return setup_of(graph, static_cast<NodeId>(label - graph.nodes.begin()));
+}
+
+bool fixes_schedule(const LoggedOrder& order) {
+  return order.is_schedule_change() && order.schedule_change().kind == ScheduleChange::kFix;
+}
+
 }  // namespace
+
+std::optional<Scan> new_centre(const Graph& source, const Graph& graph) {
+  const std::optional<Setup> before = label_setup(source);
+  const std::optional<Setup> now = label_setup(graph);
+  if (!before || !now) return std::nullopt;
+  const std::vector<Scan> planned = scans_of(*before);
+  const std::vector<Scan> wanted = scans_of(*now);
+  if (wanted.size() != 1 || wanted[0].intent == Intent::idle || field_name(wanted[0]) == kDefaultField)
+    return std::nullopt;
+  const bool is_same =
+      planned.size() == 1 && planned[0].field == wanted[0].field && planned[0].centre == wanted[0].centre;
+  if (is_same && std::ranges::none_of(orders_of(*before), fixes_schedule)) return std::nullopt;
+  return wanted[0];
+}
 
 bool takes_orders(const Graph& graph) {
   return std::ranges::any_of(graph.nodes, [](const NodeSpec& node) { return takes_orders(node); });
@@ -72,8 +97,13 @@ bool takes_orders(const Graph& graph) {
 
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
   check_numbering(source, graph);
-  if (cut == 0) return;
-  const LoggedOrders orders = orders_before(source, cut, state_of);
+  LoggedOrders orders = cut == 0 ? LoggedOrders() : orders_before(source, cut, state_of);
+  std::erase_if(orders, fixes_schedule);
+  if (new_centre(source, graph)) {
+    const ScheduleChange fix = {ScheduleChange::kTag, ScheduleChange::kFix};
+    orders.insert(orders.begin(), {0, std::bit_cast<ControlFrame>(fix)});
+  }
+  if (cut == 0 && orders.empty()) return;
   LoggedOrders for_all;
   std::map<std::int64_t, LoggedOrders> for_one;
   for (const LoggedOrder& order : orders) {

@@ -40,7 +40,10 @@ std::vector<Parameter> Schedule::parameters(std::vector<Parameter> others) {
 Schedule::Schedule(const Setup& setup) : integration_(setup.get("integration")), pending_(scans_of(setup)) {}
 
 void Schedule::receive(ScheduleChange change, Round round) {
+  constexpr Round kNeverBegins = UINT64_MAX;
   if (change.tag != ScheduleChange::kTag || !in_range(change.scan)) return;
+  if (!pending_.empty() && pending_.back().from == kNeverBegins) return;
+  if (change.kind == ScheduleChange::kFix) return pending_.push_back({.from = kNeverBegins});
   begin_scans_before(round);
   change.scan.from = divide_up(std::max(change.scan.from, round), integration_) * integration_;
   const auto later = std::ranges::lower_bound(pending_, change.scan.from, {}, &Scan::from);

@@ -15,7 +15,8 @@ inline constexpr std::array<std::string_view, 3> kIntents = {"target", "calibrat
 // A frame of the control feed.
 struct ScheduleChange {
   static constexpr std::uint32_t kTag = 0x314E4353;  // "SCN1"
-  enum Kind : std::uint32_t { kAdd = 1, kCancel = 2 };
+  // After kFix, which a replay gives, the schedule takes no more changes.
+  enum Kind : std::uint32_t { kAdd = 1, kCancel = 2, kFix = 3 };
 
   std::uint32_t tag = 0;
   std::uint32_t kind = 0;
@@ -46,7 +47,7 @@ class Schedule {
   Round integration_;
   Scan current_;  // That is `latest_`, but a stage that starts in the middle of an integration is idle until the next.
   Scan latest_;
-  std::vector<Scan> pending_;  // By round.
+  std::vector<Scan> pending_;  // By round. A fixed schedule ends with one that never begins.
 };
 
 }  // namespace tidelock::radio
