@@ -1,9 +1,12 @@
 // The RUN OPTIONS that `run` and `submit` share.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "cli/command.hpp"
 #include "cli/command_line.hpp"
 #include "cluster/plan.hpp"
+#include "graph/expiry.hpp"
 
 namespace tidelock::cli {
 
@@ -44,7 +47,7 @@ struct RunFlags {
         ->check(CLI::Range(Round{1}, kLongestStride));
   }
 
-  // Throws BadInput.
+  // Warns of a run that would outlast its graph. Throws BadInput.
   RunOptions resolve(const Graph& graph) const {
     RunOptions resolved = options;
     resolved.sources = graph.sources;
@@ -53,6 +56,7 @@ struct RunFlags {
     if (!rate.empty() && rate != "max" && !(CLI::detail::lexical_cast(rate, per_s) && per_s > 0 && per_s < 1e12)) {
       throw BadInput("--rate must be a positive number of rounds per second, or max");
     }
+    if (const auto expiry = expiry_of(graph, resolved.rounds)) fmt::print(stderr, "{}\n", expiry->warning);
     return resolved;
   }
 };

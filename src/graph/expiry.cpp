@@ -1,0 +1,36 @@
+#include "graph/expiry.hpp"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidelock {
+
+std::optional<Expiry> expiry_of(const Graph& graph, Round rounds) {
+  Round end = rounds;
+  for (const NodeSpec& node : graph.nodes) {
+    const auto param = node.params.find("expires");
+    if (node.from_plugin || param == node.params.end()) continue;
+    const auto* round = std::get_if<std::int64_t>(&param->second);
+    if (round != nullptr && *round > 0) end = std::min(end, static_cast<Round>(*round));
+  }
+  if (end == rounds) return std::nullopt;
+
+  const auto count = static_cast<double>(end);
+  double notice = count / 4;
+  std::string when = fmt::format("round {}", end);
+  if (const auto start = start_time_of(graph)) {
+    constexpr double kDay = 86400;
+    constexpr double kMostSeconds = 1e10;
+    notice = std::min(notice, kDay * graph.rate);
+    when +=
+        fmt::format(" ({:%FT%T} UTC)", fmt::gmtime(*start + std::lround(std::min(count / graph.rate, kMostSeconds))));
+  }
+  return Expiry{end, end - static_cast<Round>(notice),
+                fmt::format("the delay model ends at {}, and the run's output is flagged from then on; go on with a "
+                            "graph that has a later --start, or more --days",
+                            when)};
+}
+
+}  // namespace tidelock
