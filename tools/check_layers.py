@@ -22,7 +22,7 @@ RADIO_ENTRY = ("src/graph/catalog.cpp", "radio/stages/radio.hpp")  # The runtime
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")
 PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "erfa", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/",
-                  "zstd.h")
+                  "zstd.h", "boost/algorithm/string/", "boost/tokenizer.hpp")
 STANDARD_BUT_SYSTEM = {"csignal", "filesystem", "fstream", "future", "iostream", "thread"}
 
 

@@ -54,7 +54,8 @@ class Instrument(Scratch):
     def test_the_sky_comes_back_from_the_products_by_way_of_the_feed_table(self):
         i, q, u, v = 1, 0.4, -0.6, 0.3
         sky = self.write_sky([dict(ra_deg=170, dec_deg=-50, flux=i, q=q, u=u, v=v)])
-        for options, degrees in (([], (0, 90)), (["--telescope", "MWA"], (90, 0)), (["--feed-angles=-45,45"], (-45, 45)),
+        for options, degrees in (([], (0, 90)), (["--telescope", "MWA"], (90, 0)),
+                                 (["--feed-angles=-45,45"], (-45, 45)),
                                  (["--telescope", "MWA", "--feed-angles", "0,90"], (0, 90))):
             path = self.observe(1, "--inputs", 2, "--polarisations", 2, "--channels", 16, "--integration", 1024,
                                 "--centre", "170,-50", "--sky", sky, *options)
@@ -62,7 +63,8 @@ class Instrument(Scratch):
             np.testing.assert_allclose(np.degrees(angles), degrees)
             feeds = np.column_stack([np.cos(angles), np.sin(angles)])
             products = table(path, ack=False).getcell("DATA", 1)[4:-4].mean(axis=0).reshape(2, 2)
-            np.testing.assert_allclose(feeds.T @ products @ feeds, [[i + q, u + 1j * v], [u - 1j * v, i - q]], atol=0.03)
+            np.testing.assert_allclose(feeds.T @ products @ feeds, [[i + q, u + 1j * v], [u - 1j * v, i - q]],
+                                       atol=0.03)
 
 
 if __name__ == "__main__":

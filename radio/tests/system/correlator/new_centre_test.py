@@ -7,14 +7,14 @@ from casacore.tables import table
 
 from radio_support.scratch import Scratch, tidelock
 
-ARRAY = "--inputs 3 --site=-30.7,21.4 --frequency 1.4e9 --bandwidth 64000 --channels 8 --integration 64 --control".split()
+ARRAY = "--inputs 3 --site=-30.7,21.4 --frequency 1.4e9 --bandwidth 64000 --channels 8 --integration 64".split()
 ROUNDS = 2000
 PLANNED, ORDERED, SOURCE = (200, -40), (210, -45), (210.5, -45.3)
 
 
 class NewCentre(Scratch):
     def design_for(self, centre, *options):
-        self.design(*ARRAY, "--centre={},{}".format(*centre), *options)
+        self.design(*ARRAY, "--control", "--centre={},{}".format(*centre), *options)
 
     def replay(self, source, name, first):
         """Its one field, and the flux at the middle of that."""
