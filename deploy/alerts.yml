@@ -30,7 +30,9 @@ groups:
         annotations: {summary: Some saved rounds are on no machine that is up}
 
       - alert: TidelockLogClosed
-        expr: max by (job, run) (tidelock_closed_logs) > 0 and max by (job, run) (tidelock_running) == 1
+        expr: >
+          max by (job, run) (tidelock_closed_logs) > 0
+          and (max by (job, run) (tidelock_running) == 1 or max by (job, run) (tidelock_logging) == 1)
         for: 30s
         labels: {severity: critical}
         annotations: {summary: A feed or an output takes no frames}

@@ -21,6 +21,7 @@ present ones. Begin with the first four.
 - [Whose time it is](recovery/whose-time-it-is.md)
 - [An output does not wait for its machines](recovery/outputs-catch-up.md), which replaced [Saved output waits for its witness](recovery/saved-output-waits.md)
 - [Lost output is computed again, into its old segment](recovery/computing-output-again.md)
+- [The feeds outlive the graph](recovery/feeds-outlive-the-graph.md)
 - [What a run needs, and where it has been seen](recovery/what-a-run-needs.md)
 - [Sealing without a pause](recovery/sealing-without-a-pause.md)
 - [Ways in which status misled](recovery/counts-that-went-back.md)

@@ -176,6 +176,10 @@ SOURCES_BUGS = {
         "log/append_session.cpp", "sender_.token != 0 && sender_.token != token", "false"),
     "take what a command prints from round 0 for the log's next rounds": (
         "agent/sources/sources.cpp", "? state.first : 0;", "? state.first : state.first;"),
+    "end the sources with the graph": (
+        "agent/sources/sources.cpp", "is_logging(plan_.state) && graph.is_feed", "!plan_.ended() && graph.is_feed"),
+    "close the feeds with the graph": (
+        "log/layout.hpp", "logs[log].is_feed ? under_way() : !ended()", "!ended()"),
 }
 
 # By the simulator's option for the trials that can show them.

@@ -14,7 +14,7 @@ class ClusterFeeds {
                std::function<void(radio::Progress)> on_progress, Task on_news);
 
   radio::OpenFeed opener();
-  bool ended() const { return session_.view().plan().ended(); }
+  bool ended() const { return !session_.view().plan().under_way(); }
 
  private:
   void ask();

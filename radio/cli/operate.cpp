@@ -90,7 +90,7 @@ int operate(const Options& options) {
   session.await_observation();
   const Graph graph = session.graph();
   if (graph.feeds.empty()) throw BadInput("this graph has no feeds, so there is nothing to operate");
-  const bool had_ended = session.view().plan().ended();
+  const bool had_ended = !session.view().plan().under_way();
   Console console(session, graph, options.orders);
   session.run_until([&] { return console.done() || console.run_ended() || options.cluster.is_stopped(); });
   // An order may still be on its way down a pipe.

@@ -114,7 +114,7 @@ void check_repeats(ClientSession& session, LogId log, std::array<radio::Position
       is_flag = frames.end() == round + 1 && frames.at(round)[place % frame_bytes] == radio::kFlagByte;
       session.loop().stop();
     });
-    session.run_until([&] { return is_flag || session.view().plan().ended(); }, 30s);
+    session.run_until([&] { return is_flag || !session.view().plan().under_way(); }, 30s);
     if (is_flag == true)
       throw Failure(fmt::format("{} has samples for round {}, but the feed has flags there, which cannot be changed",
                                 capture, round));
@@ -133,7 +133,7 @@ int receive(const Options& options) {
   Time alive_at = session.loop().now();
   const Duration began = session.loop().unix_time();
   const auto run_until = [&](const std::function<bool()>& done, const Task& each_second) {
-    while (!session.run_until([&] { return done() || session.view().plan().ended(); }, 1s)) {
+    while (!session.run_until([&] { return done() || !session.view().plan().under_way(); }, 1s)) {
       const bool stopped = options.cluster.is_stopped();
       if (stopped && ended_after(began, options.cluster)) return;
       if (!stopped) alive_at = session.loop().now();
@@ -146,7 +146,7 @@ int receive(const Options& options) {
   radio::EndFinder finder(session.view(), log);
   finder.find([&](Round end) { from = end; });
   run_until([&] { return from.has_value(); }, [] {});
-  if (!from || session.view().plan().ended()) throw Failure("the run has ended");
+  if (!from || !session.view().plan().under_way()) throw Failure("the run has ended");
 
   const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
   const radio::VdifOptions stream = options.packets.vdif.resolve(graph, *from, frame_bytes);

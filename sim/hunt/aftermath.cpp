@@ -23,7 +23,7 @@ void Aftermath::act_as_operator() {
     return;
   }
   for (LogId log = 0; log < plan().logs.size(); ++log) {
-    if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && !plan().ended()) continue;
+    if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && plan().under_way()) continue;
     const Tail tail = plan().logs[log].tail;
     const auto& [members, code] = tail.ensemble;
     const auto gone = [&](const Member& then) { return is_gone(then.machine); };

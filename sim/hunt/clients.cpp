@@ -50,6 +50,10 @@ void Clients::keep_posts_manned() {
   }
 }
 
+void Clients::on_new_plan() {
+  for (Post& post : posts_) post.has_met_failure |= cluster_.plan().failed();
+}
+
 void Clients::kill_one() {
   Process* process = random_.pick(posts_).process;
   if (process != nullptr) process->kill();
@@ -134,12 +138,13 @@ void Clients::read(ReadClient& client, LogId log, Round& position, const Task& o
 void Clients::follow(LogId log) {
   Post& post = posts_[log];
   post.position -= random_.between(0, std::min<Round>(post.position, 20));
+  post.has_met_failure = cluster_.plan().failed();
   post.process = &start("follow", [this, log, &post](Process& process, ClusterView& view) {
     post.position = std::max(post.position, view.plan().logs[log].trimmed);
     auto& client = process.emplace<ReadClient>(view, log, Rounds{post.position, kForever}, true);
     read(client, log, post.position, [this, &post, &process] {
-      check(post.position == scenario_.options.rounds, "in-order", "a follower ended at round {}", post.position);
-      post.finished = true;
+      post.finished = post.position == scenario_.options.rounds;
+      check(post.finished || post.has_met_failure, "in-order", "a follower ended at round {}", post.position);
       process.kill();
     });
   });

@@ -12,6 +12,7 @@ class Clients {
   Clients(SimCluster& cluster, const Scenario& scenario, Referee& referee);
 
   std::vector<Computer*>& computers() { return computers_; }
+  void on_new_plan();
   void kill_one();
   // It sends bytes of its own, from around the last acknowledged round, and is not started again.
   void start_rival();
@@ -30,7 +31,8 @@ class Clients {
   struct Post {
     Process* process = nullptr;
     Round position = 0;
-    Round heard = 0;  // The furthest acknowledgement. A refusal can send the position back behind it.
+    Round heard = 0;               // The furthest acknowledgement. A refusal can send the position back behind it.
+    bool has_met_failure = false;  // Of the graph, with which a follower ends.
     bool finished = false;
   };
 

@@ -1,11 +1,12 @@
 #include "hunt/plan_judge.hpp"
 
+#include "hunt/breakdown.hpp"
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
 
 void PlanJudge::judge_plan(const Plan& before) {
-  check(plan().state != RunState::failed, "finishes", "the run failed: {}", plan().failure);
+  check(!plan().failed() || plan().failure == Breakdown::kReason, "finishes", "the run failed: {}", plan().failure);
   if (std::exchange(coordinator_, cluster_.map().coordinator) != coordinator_) ++tally_["coordinators"];
   for (LogId log = 0; log < before.logs.size(); ++log) {
     const LogLayout& layout = plan().logs[log];

@@ -2,6 +2,7 @@
 
 #include "hunt/aftermath.hpp"
 #include "hunt/antennas.hpp"
+#include "hunt/breakdown.hpp"
 #include "hunt/narrator.hpp"
 #include "hunt/plan_judge.hpp"
 #include "world/violation.hpp"
@@ -29,6 +30,8 @@ class Trial {
     referee_.emplace(cluster_, scenario_);
     judge_.emplace(cluster_, scenario_, *referee_, tally_);
     clients_.emplace(cluster_, scenario_, *referee_);
+    if (with_sources && !scenario_.graph.feeds.empty() && world_.random().chance(0.3))
+      breakdown_.emplace(cluster_, scenario_, tally_);
     world_.fabric().on_malformed = [](const Process& receiver, const Malformed& error) {
       check(error.what() == std::string("an untimely request"), "protocol", "{} was sent {}", receiver.name(),
             error.what());
@@ -64,12 +67,15 @@ class Trial {
   void look() {
     world_.run_for(kLookPeriod);
     if (!scenario_.erasure) referee_->check_nothing_lost();
+    if (breakdown_) breakdown_->mend_in_time(clients_->status());
   }
 
   void on_new_plan(const Plan& before) {
     narrate(cluster_.map(), before, plan());
     if (nemesis_) nemesis_->on_new_plan();
+    clients_->on_new_plan();
     judge_->judge_plan(before);
+    if (breakdown_) breakdown_->judge_plan(before);
     if (before.has_started() && before.home != plan().home && before.rebalance == plan().rebalance)
       ++tally_["feeds drawn to senders"];
     if (!nemesis_ || !nemesis_->has_struck()) judge_->judge_codes();
@@ -107,6 +113,7 @@ class Trial {
   std::optional<Referee> referee_;
   std::optional<PlanJudge> judge_;
   std::optional<Clients> clients_;
+  std::optional<Breakdown> breakdown_;
   std::optional<Nemesis> nemesis_;
 };
 

@@ -91,7 +91,7 @@ void Agent::on_new_map(bool afresh) {
   std::erase_if(shares_, ends);
   std::erase_if(receivers_, [&](const auto& entry) {
     const Plan* plan = map().find(entry.first);
-    return map().phase == Phase::normal && (plan == nullptr || plan->state == RunState::deleted || plan->ended());
+    return map().phase == Phase::normal && (plan == nullptr || !plan->under_way());
   });
   if (!shares_.empty() && !map().has_admitted(self_)) {
     throw Failure(fmt::format("another agent has taken the name {}", self_.name));

@@ -121,7 +121,7 @@ void ClusterView::ask_for_plan() {
 }
 
 void ClusterView::wake_feed(LogId log) {
-  if (plan_.ended()) ask_to_open(log);
+  if (!plan_.under_way()) ask_to_open(log);
 }
 
 void ClusterView::ask_to_open(std::optional<LogId> feed) {

@@ -47,7 +47,7 @@ void ReadClient::watch() {
   const Time now = view_.loop().now();
   if (!done_ || now - asked_at_ < kWatchPeriod) return;
   view_.hurry();
-  if (!follow_ || view_.plan().ended()) learn_end();
+  if (!follow_ || !view_.plan().expects_more(log_)) learn_end();
   // While the log has no head, only the coordinator can say how much of it may be read.
   if (now - asked_at_ < 1s || now < ask_status_at_) return;
   ask_status_at_ = now + kCoordinatorPatience;
@@ -98,7 +98,7 @@ void ReadClient::learn_end() {
     // When a run stops, frames of output may be on their way to the disks, and a follower is owed those too.
     const bool must_be_last = follow_ && !plan.logs[log_].is_feed;
     std::optional<Round> end;
-    if (follow_ && !plan.ended()) return;  // It has been resumed meanwhile.
+    if (follow_ && plan.expects_more(log_)) return;  // It has been resumed meanwhile.
     if (answer && (answer->last || !must_be_last)) end = answer->committed;
     // With no word from any machine, the plan may be from an etcd that has gone back to before a resumption.
     // It surely is if the head has more than the plan allows for.

@@ -18,7 +18,7 @@ inline Duration grace_for_logs(const ClusterMap& map) {
   std::size_t live = 0;
   std::size_t most = 0;  // Runs that have ended cost far less, and many may be open.
   for (const auto& [run, plan] : map.runs) {
-    live += plan.ended() ? 0 : plan.logs.size();
+    live += plan.under_way() ? plan.logs.size() : 0;
     most = std::max(most, plan.logs.size());
   }
   return grace_for_logs(std::max(live, most));

@@ -46,7 +46,7 @@ Plan Plan::tombstone(std::uint64_t order) const {
 }
 
 bool Plan::is_replay_to_be_mended() const {
-  return options.rerun && !is_audit() && state != RunState::failed && ended() &&
+  return options.rerun && !is_audit() && !failed() && ended() &&
          std::ranges::any_of(logs, [](const LogLayout& log) { return !log.lost.empty() || !log.recompute.empty(); });
 }
 
@@ -70,6 +70,12 @@ RoundSet Plan::stretches_wanted() const {
     for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
   }
   return wanted;
+}
+
+void Plan::fail(std::string reason) {
+  const bool logs_input = is_logging(state) && options.is_original() && std::ranges::any_of(logs, &LogLayout::is_feed);
+  enter(logs_input ? RunState::failed_but_logging : RunState::failed);
+  failure = std::move(reason);
 }
 
 void Plan::note_furthest(const std::vector<Round>& rounds) {
@@ -98,7 +104,9 @@ const Source* Plan::source_of(const Graph& its_graph, LogId feed) const {
 
 Round Plan::rounds_due(LogId feed, Round read, Duration schedule_age) const {
   constexpr std::size_t kLeadBytes = 256 * kMiB;  // Or a slow graph would let it fill the disk.
-  const Round end = std::min(options.rounds, read + std::max<Round>(2, kLeadBytes / logs[feed].frame_bytes));
+  const Round lead_end = read + std::max<Round>(2, kLeadBytes / logs[feed].frame_bytes);
+  // A graph that has failed reads no more, and only noise can wait for that.
+  const Round end = std::min(options.rounds, failed() && !options.synthetic ? kForever : lead_end);
   if (options.clock.rate == 0) return end;
   if (origin_unix_ns == 0) return 0;
   const double due = to_seconds(schedule_age) * options.clock.rate;

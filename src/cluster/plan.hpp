@@ -180,6 +180,8 @@ struct Plan : Directory {
     ++orders;
     for (LogLayout& log : logs) log.owed_end = 0;
   }
+  // Ends the graph. Input cannot be had again, so feeds that are being logged go on.
+  void fail(std::string reason);
   // Neither ever lowers a count.
   void note_furthest(const std::vector<Round>& rounds);
   void note_flagged(LogId feed, const FlagCount& count);

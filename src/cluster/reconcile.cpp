@@ -385,7 +385,7 @@ bool have_same_input(const Plan& version, const Plan& plan) {
 }
 
 void absorb_orders_of_fork(Plan& plan, Plan fork) {
-  if (fork.state == RunState::done || fork.state == RunState::failed) {  // Nobody ordered that.
+  if (fork.state == RunState::done || fork.failed()) {  // Nobody ordered that.
     std::tie(fork.state, fork.orders) = std::pair(RunState::running, fork.submitted_at);
     fork.failure.clear();
   }
@@ -437,7 +437,7 @@ void overrule(Plan& plan, const Plan& fork) {
 Plan as_fork(Plan version, RunId run) {
   version.forked_from = std::exchange(version.run, run);
   version.submitted_at = 0;  // Or it could pass for the latest run.
-  version.enter(version.ended() ? version.state : RunState::stopped);
+  version.enter(once_stopped(version.state));
   return version;
 }
 

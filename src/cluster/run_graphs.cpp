@@ -15,7 +15,7 @@ void RunGraphs::follow(const ClusterMap& map) {
   for (const auto& [run, plan] : map.runs) {
     if (!needs_graph(run)) continue;
     if (!entries_.contains(run)) load(run, plan.graph, entries_[run]);
-    entries_.at(run).under_way = !plan.ended();
+    entries_.at(run).under_way = plan.under_way();
   }
 }
 

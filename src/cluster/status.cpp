@@ -15,7 +15,8 @@ const char* state_name(RunState state) {
     case RunState::running: return "running";
     case RunState::done:
     case RunState::stopped: return "done";
-    case RunState::failed: return "failed";
+    case RunState::failed:
+    case RunState::failed_but_logging: return "failed";
     default: return "starting";
   }
 }
@@ -32,6 +33,7 @@ Json list_of(const std::vector<RunSummary>& runs) {
                     {"state", state_name(run.state)},
                     {"bytes", run.bytes},
                     {"stopped", run.state == RunState::stopped},
+                    {"logging", is_logging(run.state)},
                     {"run", fmt::format("{:016x}", run.run)}});
   }
   return list;
@@ -137,6 +139,11 @@ std::string describe_clocks(const Status& status) {
   return text;
 }
 
+std::string roughly(double seconds) {
+  if (seconds < 120) return fmt::format("{:.0f} s", seconds);
+  return seconds < 7200 ? fmt::format("{:.0f} minutes", seconds / 60) : fmt::format("{:.0f} hours", seconds / 3600);
+}
+
 }  // namespace
 
 void Status::check() const {
@@ -171,7 +178,7 @@ double Status::lag_s() const {
 std::vector<RunSummary> Status::others_under_way() const {
   std::vector<RunSummary> others = runs;
   std::erase_if(others, [&](const RunSummary& other) {
-    return other.run == run || other.state >= RunState::done || phase != Phase::normal;
+    return other.run == run || !is_under_way(other.state) || phase != Phase::normal;
   });
   return others;
 }
@@ -223,6 +230,8 @@ std::string to_json(const Status& status) {
             {"run", fmt::format("{:016x}", status.run)},
             {"stopped", status.state == RunState::stopped},
             {"failure", status.failure},
+            {"logging", is_logging(status.state)},
+            {"room_ends_in_s", status.room_s ? Json(*status.room_s) : Json()},
             {"problems", status.problems},
             {"coordinator", status.coordinator},
             {"rewinds", std::max(status.generation, 1U) - 1},
@@ -289,6 +298,11 @@ std::string describe(const Status& status, const Discrepancy& difference, bool a
   }
 }
 
+std::string describe_logging(const Status& status) {
+  const std::string room = status.room_s ? "; the room for them ends in " + roughly(*status.room_s) : "";
+  return fmt::format("its feeds are logged until `tidelock stop --run {}`{}", status.name, room);
+}
+
 std::string headline(const Status& status) {
   if (status.phase != Phase::normal) return "the cluster waits to be recovered from its disks";
   if (status.run == 0) return "no graph has been submitted";
@@ -331,7 +345,8 @@ std::string to_text(const Status& status) {
     text += fmt::format("pin {} keeps rounds {} up to {}\n", name, pin.span.first, pin.span.end);
   }
   for (const RunSummary& run : status.others_under_way()) {
-    text += fmt::format("run {} is {}\n", run.name, word_for(run.state));
+    text += has_failed(run.state) ? fmt::format("run {} has failed, but still logs its feeds\n", run.name)
+                                  : fmt::format("run {} is {}\n", run.name, word_for(run.state));
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
@@ -341,6 +356,7 @@ std::string to_text(const Status& status) {
   if (const auto& by = status.held_back_by)
     text += fmt::format("held back by {} {}, which {}\n", by->kind, by->name, by->reason);
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);
+  if (status.state == RunState::failed_but_logging) text += describe_logging(status) + '\n';
   for (const std::string& problem : status.problems) text += fmt::format("problem: {}\n", problem);
   return text;
 }

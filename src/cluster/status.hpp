@@ -107,14 +107,16 @@ struct Status {
   KeptCheckpoints kept;
   std::map<std::string, Pin> pins;
   Findings findings;
-  Round audited = 0;            // The least round that an audit has compared any node up to.
-  bool unproven = false;        // A recovery has yet to prove where it ends.
-  std::string cannot_go_on;     // Why that has to wait for disks, if it has.
-  std::string next_name;        // One that is free, to go on under meanwhile.
-  bool has_start_time = false;  // Its graph says when round 0 was sampled.
+  Round audited = 0;             // The least round that an audit has compared any node up to.
+  bool unproven = false;         // A recovery has yet to prove where it ends.
+  std::string cannot_go_on;      // Why that has to wait for disks, if it has.
+  std::string next_name;         // One that is free, to go on under meanwhile.
+  bool has_start_time = false;   // Its graph says when round 0 was sampled.
+  std::optional<double> room_s;  // For how much longer the disks can take the feeds of a run that has failed.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
-            kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time)
+            kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
+            room_s)
 
   void check() const;
 
@@ -135,6 +137,7 @@ std::string to_text(const std::vector<RunSummary>& runs);
 
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);
+std::string describe_logging(const Status& status);  // Of a run that has failed, and has not been stopped.
 // Such as "node sum is the first to differ, in round 7".
 // `after_gap`: not all the fingerprints before it are known to have been compared.
 std::string describe(const Status& status, const Discrepancy& difference, bool after_gap);

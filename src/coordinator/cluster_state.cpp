@@ -168,8 +168,8 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
         "again");
   }
   const auto is_sealed = [](const LogLayout& log) { return log.is_feed || log.tail.state == TailState::idle; };
-  status.on_disks =
-      plan->ended() && std::ranges::all_of(plan->logs, is_sealed) && reports.saves(plan->version.sequence).enough();
+  status.on_disks = !plan->under_way() && std::ranges::all_of(plan->logs, is_sealed) &&
+                    reports.saves(plan->version.sequence).enough();
   return status;
 }
 

@@ -112,7 +112,7 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     Plan& doomed = next.runs.at(plan.run);
     Plan heard = doomed;
     const bool all_heard = note_unsealed_ends(heard, RunReports(state_.detector, map, plan.run));
-    if (!all_heard && plan.ended() && age() < kForkPatience) return {};
+    if (!all_heard && !plan.under_way() && age() < kForkPatience) return {};
     Outcome outcome = refused_if(remove(doomed, next, loop_.unix_time()));
     if (outcome.kind == Result::pending) doomed.erased.ends = heard.tombstone(0).erased.ends;
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);

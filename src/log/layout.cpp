@@ -66,10 +66,10 @@ Round Directory::owed_end() const {
 }
 
 bool Directory::is_at_rest() const {
-  return ended() && std::ranges::all_of(logs, [&](const LogLayout& log) {
-           const auto may_be_alive = [&](const Member& then) { return member(then.machine) == then; };
-           return log.tail.state == TailState::idle || std::ranges::none_of(log.tail.ensemble.members, may_be_alive);
-         });
+  return !under_way() && std::ranges::all_of(logs, [&](const LogLayout& log) {
+    const auto may_be_alive = [&](const Member& then) { return member(then.machine) == then; };
+    return log.tail.state == TailState::idle || std::ranges::none_of(log.tail.ensemble.members, may_be_alive);
+  });
 }
 
 LogId Directory::find_log(const std::string& name, bool is_feed) const {

@@ -198,7 +198,26 @@ struct LogLayout {
   std::string title() const;  // "feed dish3"
 };
 
-enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed, deleted };
+// The numbers are stored. From `done` on, the graph has ended.
+enum class RunState : std::uint8_t {
+  idle,
+  starting,
+  running,
+  done,
+  stopped,
+  failed,
+  deleted,
+  failed_but_logging,  // Its feeds go on until it is stopped, which leaves it `failed`.
+};
+
+inline bool has_failed(RunState state) { return state == RunState::failed || state == RunState::failed_but_logging; }
+// Its graph has yet to end, or its feeds have.
+inline bool is_under_way(RunState state) { return state < RunState::done || state == RunState::failed_but_logging; }
+inline bool is_logging(RunState state) { return state == RunState::running || state == RunState::failed_but_logging; }
+inline RunState once_stopped(RunState state) {
+  if (has_failed(state)) return RunState::failed;
+  return is_under_way(state) ? RunState::stopped : state;
+}
 
 // All that it takes to find a log. Its owner updates it in place, and those who refer to it look again now and then.
 struct Directory {
@@ -210,7 +229,10 @@ struct Directory {
   bool unproven = false;   // Since a recovery. It can be read, but takes no input; see coordinator/logs/proof.hpp.
   bool operator==(const Directory&) const = default;
 
-  bool ended() const { return state >= RunState::done; }
+  bool ended() const { return state >= RunState::done; }  // Its graph has. The run may still be under way.
+  bool failed() const { return has_failed(state); }
+  bool under_way() const { return is_under_way(state); }
+  bool expects_more(LogId log) const { return logs[log].is_feed ? under_way() : !ended(); }
   // How far the nodes of a run that has ended must still go, to mend its outputs.
   Round owed_end() const;
   bool computes() const { return ended() ? owed_end() > 0 : state == RunState::running && !unproven; }

@@ -62,7 +62,7 @@ void add_all_runs(Exposition& out, const Status& status) {
              status.others_in_doubt);
   out.family("failed", "gauge", "Whether the run has failed.");
   for (const RunSummary& run : status.runs) {
-    const bool failed = run.state == RunState::failed;
+    const bool failed = has_failed(run.state);
     if (failed || run.state < RunState::done || run.run == status.run)
       out.sample("failed", label_of(run.name), int{failed});
   }
@@ -78,6 +78,12 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
   };
   out.each("running", "Whether the run is running.", runs,
            [](const Status& status) { return int{status.state == RunState::running}; });
+  out.each("logging", "Whether its feeds are being logged, which they also are after its graph has failed.", runs,
+           [](const Status& status) { return int{is_logging(status.state)}; });
+  out.family("room_seconds", "gauge", "For how much longer the disks can take the feeds of a run that has failed.");
+  for (const auto& [labels, status] : runs) {
+    if (status->room_s) out.sample("room_seconds", labels, *status->room_s);
+  }
   out.each("rounds_total", "Rounds that every output has saved.", runs, &Status::progress);
   out.each("scheduled_rounds_per_second", "The rate of the schedule; 0 for none.", runs,
            [](const Status& status) { return status.options.clock.rate; });

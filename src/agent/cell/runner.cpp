@@ -59,7 +59,7 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
 
 void Runner::follow_plan() {
   // The failure has been heeded. Its nodes may yet be asked for output that has been lost.
-  if (plan_.state == RunState::failed && plan_.orders != failed_under_) failed_submission_ = 0, failure_.clear();
+  if (plan_.failed() && plan_.orders != failed_under_) failed_submission_ = 0, failure_.clear();
   const bool running = plan_.computes();
   if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();

@@ -11,7 +11,7 @@ namespace {
 // only the words of the failure, as agent/cell/supervisor.cpp put it.
 Round end_of(const Plan& plan, const Graph& graph, NodeId node) {
   constexpr std::string_view kBefore = " times in round ";
-  const std::size_t at = plan.state == RunState::failed ? plan.failure.find(kBefore) : std::string::npos;
+  const std::size_t at = plan.failed() ? plan.failure.find(kBefore) : std::string::npos;
   if (at == std::string::npos || !plan.failure.starts_with("node " + graph.nodes[node].name + " crashed "))
     return plan.end_of(node);
   return std::min<Round>(plan.end_of(node), std::strtoull(plan.failure.c_str() + at + kBefore.size(), nullptr, 10));

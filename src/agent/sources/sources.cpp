@@ -33,7 +33,7 @@ Round fed_up_to(const SourceProcess& process) {
 
 void Sources::follow(const Graph& graph) {
   std::vector<Job> wanted;
-  for (LogId feed = 0; plan_.state == RunState::running && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
+  for (LogId feed = 0; is_logging(plan_.state) && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
     const Source* source =
         is_head(feed) || plan_.stands_by(access_.self, feed) ? plan_.source_of(graph, feed) : nullptr;
     if (source == nullptr) continue;
@@ -66,7 +66,7 @@ void Sources::follow(const Graph& graph) {
 // coordinator says when each can go. Without its word, the standby goes in time to be warm before the head does.
 bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
-  return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
+  return is_logging(plan_.state) && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
          (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
          (is_receiving(job, state) || is_mute(job, state)) &&
          access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger + kHandOver : kLongestLinger / 2);

@@ -304,7 +304,8 @@ int replay_on_cluster(const ClusterRerun& options) {
   rerunner.submit([&](std::size_t) { return options.name; }, requests);
   cluster.let_trim();
   Status status = status_of(session, requests[0].run);
-  watch_run(session, status);
+  watch_until_ended(session, status);
+  await_seals(session, status);
   if (cluster.was_stopped()) save_last_status(options.cluster.dir, status);
   if (status.state == RunState::failed) throw Failure(status.failure);
   if (status.state != RunState::done) throw Failure("somebody has stopped the replay; the same command resumes it");

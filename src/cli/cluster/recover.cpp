@@ -78,7 +78,7 @@ int recover(const Options& options) {
   }
   std::vector<std::string> ended;
   for (const RunSummary& run : runs) {
-    const bool is_wanted = run.state < RunState::done || run.run == map.latest;
+    const bool is_wanted = is_under_way(run.state) || run.run == map.latest;
     try {
       is_wanted ? tell_of_run(cluster, run, options.cluster) : ended.push_back(run.name);
     } catch (const BadInput& refusal) {  // It has been deleted since.

@@ -42,9 +42,4 @@ inline void watch_until_ended(ClientSession& session, Status& status) {
   }
 }
 
-inline void watch_run(ClientSession& session, Status& status) {
-  watch_until_ended(session, status);
-  await_seals(session, status);
-}
-
 }  // namespace tidelock::cli

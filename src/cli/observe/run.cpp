@@ -36,6 +36,21 @@ void stop_if_possible(ClientSession& session, Status& status) {
   }
 }
 
+// Input cannot be had again, so the cluster outlasts a graph that has failed, for as long as more may come.
+void go_on_logging(ClientSession& session, Status& status) {
+  const auto awaits_input = [&] {
+    const auto is_short = [&](const LogStatus& log) { return log.is_feed && log.committed < status.options.rounds; };
+    return status.state == RunState::failed_but_logging && !status.options.synthetic &&
+           (status.logs.empty() || std::ranges::any_of(status.logs, is_short));
+  };
+  if (awaits_input()) fmt::print(stderr, "the graph has failed: {}\n{}\n", status.failure, describe_logging(status));
+  while (awaits_input()) {
+    session.run_for(200ms);
+    if (Status latest = session.ask({}, kNever); latest.phase == Phase::normal) status = std::move(latest);
+  }
+  if (status.state == RunState::failed_but_logging) status = session.ask({Verb::stop});
+}
+
 int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
@@ -62,9 +77,14 @@ int run(const Options& options) {
     status = session->submit(graph, request, 300s);
     cluster.let_trim();  // After a recovery, the run has gone on under its old retention until now.
     fmt::print(stderr, "watch it at {}\n", cluster.page_url());
-    watch_run(*session, status);
+    do {
+      watch_until_ended(*session, status);
+      go_on_logging(*session, status);
+    } while (status.state == RunState::running);  // Somebody has submitted it again.
+    await_seals(*session, status);
   } catch (const Interrupted& by) {
-    if (by.signal == SIGINT && run.rounds == kForever && status.run != 0) stop_if_possible(*session, status);
+    const bool has_no_end = run.rounds == kForever || status.state == RunState::failed_but_logging;
+    if (by.signal == SIGINT && has_no_end && status.run != 0) stop_if_possible(*session, status);
     interrupted = true;
     fmt::print(stderr, "interrupted; the same command resumes it\n");
   }
@@ -74,7 +94,7 @@ int run(const Options& options) {
   for (MachineStatus& machine : status.machines) machine.machine.up &= !interrupted;
   if (status.run != 0) save_last_status(options.dir, status);
   if (options.json) fmt::print("{}\n", to_json(status));
-  if (status.state == RunState::failed) throw Failure(status.failure);
+  if (has_failed(status.state)) throw Failure(status.failure);
   return interrupted && run.rounds != kForever ? 1 : 0;
 }
 

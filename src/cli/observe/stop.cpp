@@ -11,7 +11,7 @@ namespace {
 void stop_in_folder(const ClusterOptions& location) {
   if (location.run.name.empty() && stored_plans(location.dir).empty()) return;
   const Plan plan = stored_plan(location.dir, location.run);
-  if (plan.ended()) return;
+  if (!plan.under_way()) return;
   AnyCluster cluster(location, {.stopping = plan.run});
   Status status = cluster.ready_session().ask({Verb::stop});
   await_seals(cluster.session(), status);

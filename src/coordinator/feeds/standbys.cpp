@@ -140,7 +140,7 @@ MachineId choose_reserve(const Plan& plan, const Receivers& receivers, LogId fee
 
 void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   const auto wants_one = [&](LogId feed) {
-    const Source* source = plan.ended() || !graph.is_feed(feed) ? nullptr : plan.source_of(graph, feed);
+    const Source* source = !plan.under_way() || !graph.is_feed(feed) ? nullptr : plan.source_of(graph, feed);
     if (source == nullptr || source->standby) return source != nullptr;
     const Receivers receivers(plan, reports, feed);
     if (plan.logs[feed].tail.state != TailState::open) return receivers.has_standby();
@@ -148,7 +148,7 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   };
   for (auto* places : {&plan.standbys, &plan.reserves})
     std::erase_if(*places, [&](const auto& place) { return !wants_one(place.first); });
-  for (LogId feed = 0; !plan.ended() && graph.is_feed(feed); ++feed) {
+  for (LogId feed = 0; plan.under_way() && graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
     if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;

@@ -63,7 +63,7 @@ LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& 
   const bool is_in_doubt = layout.catching_up() || (tail.recovered && tail.is_being_sealed());
   count.may_have_more = is_in_doubt && !reports.unheard().empty() && !is_hidden;
   // The seal that ends every run is no news.
-  const bool is_routine = plan.ended() && plan.is_present(tail.ensemble.head());
+  const bool is_routine = !plan.expects_more(log) && plan.is_present(tail.ensemble.head());
   count.is_closed = (is_hidden || tail.state == TailState::sealing) && !is_routine;
   return count;
 }

@@ -70,7 +70,7 @@ void LogSteering::watch(LogId log, bool wanted) {
   const Holding* head = reports_.holding(tail.head(), log);
   // A node that is about to be placed afresh is not worth following.
   const MachineId place = beside(log);
-  const MachineId node = plan_.halted || plan_.ended() ? tail.head() : place;
+  const MachineId node = (plan_.halted && !plan_.ended()) || !plan_.expects_more(log) ? tail.head() : place;
   // A head that has waited for its standby leaves without waiting for calm.
   const bool stays = place == tail.head() && is_needed(place, log);
   if (!wanted || ensembles_.needs_seal(plan_.logs[log], node, stays) ||

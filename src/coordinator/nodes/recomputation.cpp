@@ -73,7 +73,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   if (!reports.all_in() || reports.calling_roll()) return;
   if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
   if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
-  has_failed_ &= plan.state == RunState::failed;
+  has_failed_ &= plan.failed();
   bool can_rewind = may_replay(plan);
   for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= cuts.usable(part).has_value();
   std::vector<RoundSet> gaps;
@@ -118,7 +118,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
 
 // The plan has only the words of a failure, as agent/cell/supervisor.cpp and RunSteering::heed_reports put it.
 bool Recomputation::may_replay(const Plan& plan) const {
-  if (plan.state != RunState::failed) return true;
+  if (!plan.failed()) return true;
   if (has_failed_ || !plan.options.is_original()) return false;
   const std::string_view text = plan.failure;
   const std::string_view what = text.substr(std::min(text.size(), text.find(' ', std::string_view("node ").size())));

@@ -89,6 +89,11 @@ std::vector<std::uint64_t> roomiest_first(const Plan& plan, const RunReports& re
   return all;
 }
 
+// A member whose disk fills is replaced, so it holds the feed back only if too few others have more room.
+std::uint64_t room_elsewhere(const LogLayout& feed, const std::vector<std::uint64_t>& roomiest) {
+  return roomiest[std::min<std::size_t>(feed.tail.ensemble.code.w, Code::kMirrors) - 1];
+}
+
 }  // namespace
 
 RoomClaims claims_of(const Plan& plan, const RunSteering& run) {
@@ -125,8 +130,7 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
   for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
     const LogLayout& layout = plan.logs[feed];
     if (layout.tail.state != TailState::open) continue;
-    // A member whose disk fills is replaced, so it holds the feed back only if too few others have more room.
-    const std::uint64_t elsewhere = roomiest[std::min<std::size_t>(layout.tail.ensemble.code.w, Code::kMirrors) - 1];
+    const std::uint64_t elsewhere = room_elsewhere(layout, roomiest);
     auto fits = static_cast<double>(kForever);
     bool gives_way = false;
     for (const Member& member : layout.tail.ensemble.members) {
@@ -160,6 +164,23 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
     limits[output] = gives_way ? run.progress().committed(output) + step : kForever;
   }
   return limits;
+}
+
+std::optional<double> seconds_of_room(const Plan& plan, const RunSteering& run, const RunReports& reports) {
+  const std::vector<Room> rooms = rooms_of(plan, run);
+  const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
+  std::vector<double> rounds;
+  for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
+    for (const Member& member : plan.logs[feed].tail.ensemble.members) {
+      const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
+      if (!free_bytes) continue;
+      const std::uint64_t most_free = std::max(*free_bytes, room_elsewhere(plan.logs[feed], roomiest));
+      rounds.push_back(rooms[member.machine].rounds_within(static_cast<double>(most_free)));
+    }
+  }
+  const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
+  if (rounds.empty() || rate == 0) return std::nullopt;
+  return std::max(0.0, std::ranges::min(rounds)) / rate;
 }
 
 }  // namespace tidelock

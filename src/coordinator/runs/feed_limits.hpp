@@ -22,4 +22,8 @@ void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
                                    RoomClaims of_others);
 
+// Until the first feed stops for want of room, if the graph reads nothing. With no schedule, it goes by the graph's
+// rate.
+std::optional<double> seconds_of_room(const Plan& plan, const RunSteering& run, const RunReports& reports);
+
 }  // namespace tidelock

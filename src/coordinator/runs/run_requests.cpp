@@ -38,7 +38,7 @@ bool begins_a_schedule(const Request& request, const Plan& plan) {
 
 bool keeps_its_start(const Plan& plan) {
   const std::optional<Rerun>& rerun = plan.options.rerun;
-  return rerun && (plan.state != RunState::failed || rerun->blank || rerun->audit);
+  return rerun && (!plan.failed() || rerun->blank || rerun->audit);
 }
 
 std::string submit(const Request& request, RunId named, ClusterMap& map, Duration unix_time) {
@@ -64,10 +64,13 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   }
   Plan& plan = map.runs.at(named);
   const bool unchanged = keeps_its_schedule(request, plan);
+  // Its feeds have kept to the schedule, so the graph must catch up with them.
+  const bool keeps_its_origin =
+      plan.state == RunState::failed_but_logging && plan.options.clock == request.options.clock;
   if (!keeps_its_start(plan)) plan.options = request.options;
   if (!unchanged) {
     plan.halted = true;
-    plan.origin_unix_ns = 0;
+    if (!keeps_its_origin) plan.origin_unix_ns = 0;
     plan.failure.clear();
     plan.hangs.clear();
     plan.submitted_in = plan.stamp_at(map.history.next());
@@ -90,13 +93,15 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
 
 // One that has ended is given the order too, since a disk that is away may know of a resumption.
 void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time) {
-  if (!plan.ended()) plan.enter(RunState::stopped);
+  plan.state = once_stopped(plan.state);
   plan.orders = cluster.next_order(plan, unix_time);
 }
 
 std::string remove(Plan& plan, ClusterMap& map, Duration unix_time) {
-  if (!plan.ended() && !plan.is_audit())  // That has nothing to lose.
-    return fmt::format("run {0} is under way; end it with `tidelock stop --run {0}` first", plan.name);
+  if (plan.under_way() && !plan.is_audit()) {  // That has nothing to lose.
+    return fmt::format("run {0} {1}; end it with `tidelock stop --run {0}` first", plan.name,
+                       plan.failed() ? "has failed, but still logs its feeds" : "is under way");
+  }
   if (const Plan* other = borrower_of(plan.run, map))
     return fmt::format("run {} is in use by run {}; wait for that, or stop it", plan.name, other->name);
   if (!plan.pins.empty()) {

@@ -37,8 +37,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
                         std::optional<Duration> schedule_age) {
   if (plan.options.rerun && !plan.ended()) {
     if (std::string reason = why_rerun_fails(plan, *graph_, cuts_.shape(), ties); !reason.empty()) {
-      plan.enter(RunState::failed);
-      plan.failure = std::move(reason);
+      plan.fail(std::move(reason));
     }
   }
   if (plan.unproven) confirm_guesses(plan, reports);
@@ -51,8 +50,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   progress_.update(plan, *graph_, cuts_.shape(), reports);
   if (std::string reason = why_rate_is_too_low(plan.options.clock.rate, progress_.front());
       !reason.empty() && !plan.ended()) {
-    plan.enter(RunState::failed);
-    plan.failure = std::move(reason);
+    plan.fail(std::move(reason));
   }
   links_.update(plan, reports, links);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
@@ -67,13 +65,12 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
   shortages_.update(plan, reports, loop_.now());
   if (plan.computes() && !shortages_.hopeless().empty()) {
-    if (plan.state == RunState::failed) recomputation_.note_failed_replay();
-    plan.enter(RunState::failed);
-    plan.failure = shortages_.hopeless();
+    if (plan.failed()) recomputation_.note_failed_replay();
+    plan.fail(shortages_.hopeless());
   }
   const std::pair before(plan.state, plan.orders);
   if (plan.computes()) heed_reports(plan, reports);
-  if (before.first == RunState::failed && before.second != plan.orders) recomputation_.note_failed_replay();
+  if (has_failed(before.first) && before.second != plan.orders) recomputation_.note_failed_replay();
   if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
     plan.enter(RunState::done);
@@ -119,7 +116,7 @@ void RunSteering::note_flagged(Plan& plan) {
     flagged_in_plan_ = plan.flagged;
     note_flagged_at_ = loop_.now() + kFlagCountPeriod;
   }
-  for (LogId log = 0; log < progress_.logs.size() && (plan.ended() || loop_.now() >= note_flagged_at_); ++log) {
+  for (LogId log = 0; log < progress_.logs.size() && (!plan.under_way() || loop_.now() >= note_flagged_at_); ++log) {
     const Progress::Mark& mark = progress_.logs[log];
     plan.note_flagged(log, {mark.flagged, mark.epoch, mark.flagged_before});
   }
@@ -134,9 +131,8 @@ void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, co
     return void(startless_since_.reset());
   if (!startless_since_) startless_since_ = loop_.now();
   if (loop_.now() - *startless_since_ < kStartPatience) return;
-  plan.enter(RunState::failed);
-  plan.failure = fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
-                             plan.options.rerun->cut());
+  plan.fail(fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
+                        plan.options.rerun->cut()));
 }
 
 KeptCheckpoints RunSteering::kept(const Plan& plan) const {
@@ -205,7 +201,8 @@ bool RunSteering::wind_up_schedule(const Plan& plan, const Plan& next) {
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
   if (plan.logs[log].borrowed || (is_winding_up(plan) && rests_on_schedule(plan, *graph_, log))) return false;
-  if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended() || plan.logs[log].owed_end > 0;
+  if (plan.expects_more(log)) return true;
+  if (!graph_->is_feed(log)) return plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;
   const Holding* head = reports.holding(tail.head(), log);
@@ -301,17 +298,15 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     // Until it has seen that the run has failed, it tells of that same failure.
-    if (report == nullptr || (plan.state == RunState::failed && reports.current(id) == nullptr)) continue;
+    if (report == nullptr || (plan.failed() && reports.current(id) == nullptr)) continue;
     // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
     const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
     plan.halted |= report->broken == plan.generation && !is_idle;
     if (!report->failure.empty() && report->submission == plan.submission) {
-      plan.enter(RunState::failed);
-      plan.failure = report->failure;
+      plan.fail(report->failure);
     } else if (!report->shortage.empty() && !is_idle && plan.generation == 1 && !plan.halted) {
       // A graph that cannot even start does not fit. A shortage that comes later may pass, or be got round.
-      plan.enter(RunState::failed);
-      plan.failure = "machine " + plan.machines[id].name + ": " + report->shortage;
+      plan.fail("machine " + plan.machines[id].name + ": " + report->shortage);
     }
   }
 }

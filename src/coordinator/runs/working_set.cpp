@@ -70,7 +70,7 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   std::set<RunId> wanted{next.latest, scrubbing_};
   for (const auto& [run, until] : wanted_until_) wanted.insert(run);
   for (const auto& [run, opening] : opening_) wanted.insert(run);
-  const auto has_ended = [](const auto& run) { return run.second.ended(); };
+  const auto has_ended = [](const auto& run) { return !run.second.under_way(); };
   for (const RunId run : wanted) {
     const IndexEntry* entry = index_.find(run);
     if (entry == nullptr || next.runs.contains(run) || damaged_.contains(run)) continue;
@@ -117,8 +117,8 @@ void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checku
   if (loop_.now() < next_scrub_at_) return;
   next_scrub_at_ = loop_.now() + kScrubTurn;
   const Plan* present = map.find(scrubbing_);
-  if (present != nullptr && present->ended() && present->state != RunState::deleted && present->run != map.latest &&
-      !examine(*present).scrubbed) {
+  if (present != nullptr && !present->under_way() && present->state != RunState::deleted &&
+      present->run != map.latest && !examine(*present).scrubbed) {
     return;
   }
   const IndexEntry* oldest = nullptr;

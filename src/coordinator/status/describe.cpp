@@ -258,7 +258,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.has_start_time = run.steering() != nullptr && start_time_of(run.steering()->graph());
   if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
     status.cannot_go_on = why_it_cannot_go_on(plan, run.steering()->graph(), reports.cluster(), status.next_name);
-  if (plan.unproven && !plan.ended())
+  if (plan.unproven && plan.under_way())
     status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed"
                                                           : status.cannot_go_on);
   if (!needs.is_counted) return;
@@ -283,11 +283,13 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().trimmed = run.trimmed(plan, log);
-    if (!plan.ended() && awaits_third_machine(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
+    if (plan.expects_more(log) && awaits_third_machine(plan.logs[log], reports))
+      status.logs.back().open &= plan.unproven;
   }
   if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_third_machine(log, reports); }))
     status.problems.push_back(why_feeds_wait(plan, reports));
   describe_sources(plan, reports, status);
+  if (plan.state == RunState::failed_but_logging) status.room_s = seconds_of_room(plan, steering, reports);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {

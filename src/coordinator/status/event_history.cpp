@@ -56,8 +56,10 @@ void EventHistory::note_run(const Plan& before, const Plan& after) {
   }
   if (after.state == RunState::deleted && before.state != after.state)
     add(Event::Kind::note, "run " + after.name + " was deleted");
-  if (!after.ended() || before.ended()) return;
-  if (after.failure.empty()) return add(Event::Kind::note, "the observation has ended", &after);
+  if (after.state == RunState::failed_but_logging && !before.failed())
+    add(Event::Kind::failure, "the graph has failed, and the feeds are still logged: " + after.failure, &after);
+  if (after.under_way() || !before.under_way()) return;
+  if (after.failure.empty() || before.failed()) return add(Event::Kind::note, "the observation has ended", &after);
   add(Event::Kind::failure, "the observation has ended: " + after.failure, &after);
 }
 

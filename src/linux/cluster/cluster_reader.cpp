@@ -68,7 +68,8 @@ void ClusterReader::ask_for_more() {
 
 std::optional<Frames> ClusterReader::next() {
   while (!rounds_.empty()) {
-    if (stored_ && follow_ && !stored_->plan().ended() && !stored_->has_more()) {
+    if (stored_ && follow_ && (is_feed_ ? stored_->plan().under_way() : !stored_->plan().ended()) &&
+        !stored_->has_more()) {
       await_restart();
     } else if (stored_ || session_->run_until([this] { return answer_ && is_history_settled(); }, kFolderCheckPeriod)) {
       check_history(stored_ ? stored_->plan() : session_->view().plan());

@@ -233,7 +233,7 @@ void describe_others(const fs::path& dir, Status& status, std::uint64_t& budget_
   for (const Plan& plan : stored_plans(dir)) {
     entries.push_back(IndexEntry::of(plan));
     const auto open = std::ranges::find(before, plan.run, &RunSummary::run);
-    if (!plan.ended() || open != before.end())
+    if (plan.under_way() || open != before.end())
       status.runs.push_back(
           {plan.name, plan.run, plan.state, open != before.end() ? open->bytes : 0, plan.submitted_at});
     if (plan.run == status.run || plan.is_audit()) continue;

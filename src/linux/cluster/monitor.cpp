@@ -28,7 +28,7 @@ Monitor::Glance Monitor::glance_at(const ClusterMap& map, MachineFigures figures
   for (const Machine& machine : map.machines) glance.machines.push_back(machine.address);
   for (const auto& [run, plan] : map.runs) {
     glance.open.insert(run);
-    if (map.is_in_force(plan) && !plan.ended() && run != map.latest) glance.others_under_way.push_back(run);
+    if (map.is_in_force(plan) && plan.under_way() && run != map.latest) glance.others_under_way.push_back(run);
   }
   return glance;
 }
@@ -78,7 +78,7 @@ void Monitor::reply_with_json(const HttpRequest& request, const HttpServer::Repl
   if (!statuses_.contains("")) return give({});
   const auto run = std::ranges::find(runs_, name, &RunSummary::name);
   if (run == runs_.end()) return reply({.code = 404, .body = Buffer("there is no such run\n"), .headers = headers});
-  run->state < RunState::done ? give({}) : look_up_ended(run->run, give);
+  is_under_way(run->state) ? give({}) : look_up_ended(run->run, give);
 }
 
 // A page whose agent has died turns to the others. No other site's page may read from here.
