@@ -46,7 +46,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
-  disk.keep_room();
+  disk.keep_room({});
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
@@ -191,7 +191,7 @@ Report Agent::make_report() {
     of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
     report.runs[run] = std::move(*of_run);
   }
-  disk.keep_room();
+  disk.keep_room({});
   return report;
 }
 

@@ -142,7 +142,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool 
   std::size_t bytes_of_cut = 0;
   for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
     bytes_of_cut += kept->second.snapshot.bytes.size();
-  write(path, bundle, 0, frees_room || bytes_of_cut <= kKeptRoomBytes,
+  write(path, bundle, 0, frees_room || bytes_of_cut <= 2 * kMiB,
         [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
           const bool full = result == DiskResult::full;
           full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};

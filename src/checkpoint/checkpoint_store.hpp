@@ -34,6 +34,7 @@ class CheckpointStore {
   // Those of `nodes` that it has.
   std::vector<Snapshot> find(Round cut, const std::vector<NodeId>& nodes) const;
   std::vector<StoredCut> inventory() const;
+  std::uint64_t most_bytes_of_a_cut() const { return most_bytes_of_a_cut_; }  // Among those that it was to persist.
 
   // Whether it has thrown away that node's snapshot of this cut or a later one, and has had none since.
   bool is_spoiled(Round cut, NodeId node) const { return spoiled_.contains(node) && cut <= spoiled_.at(node); }
@@ -43,7 +44,7 @@ class CheckpointStore {
   // Throws it away if it does not match its checksum. No other machine would take it, so its cut would never be safe.
   void verify(Round cut, NodeId node);
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
-  // Only a cut that is small, or that `frees_room` of the logs once it is safe, may take their last room.
+  // Only a cut that `frees_room` once it is safe may take what is set aside, or the last room of the logs.
   void persist(Round cut, const std::vector<NodeId>& nodes, bool frees_room);
   // Drops the snapshots for which `obsolete` holds, and the files that had no others. One that cannot be read just
   // now stays for as long as its cut `is_wanted` of any node.
@@ -82,6 +83,7 @@ class CheckpointStore {
   std::map<std::string, File> files_;
   std::string scrubbed_last_;
   std::size_t unread_files_ = 0;
+  std::uint64_t most_bytes_of_a_cut_ = 0;
   Time full_until_{};
   Lifetime life_;
 };

@@ -113,6 +113,7 @@ Json to_json(const Status& status, const LogStatus& log) {
                {"no_copy", to_json(log.no_copy)}};
   if (!log.is_feed) return json;
   json["flagged"] = log.flagged;
+  json["silent"] = log.is_silent;
   json["source_pid"] = log.source_pid;
   json["standby"] = log.standby == kNoMachine ? Json() : Json(status.machines[log.standby].machine.name);
   return json;
@@ -172,7 +173,16 @@ Round Status::progress() const {
 
 double Status::lag_s() const {
   if (state != RunState::running || options.clock.rate == 0) return 0;
-  return static_cast<double>(scheduled - std::min(scheduled, progress())) / options.clock.rate;
+  const Round due = std::min(scheduled, sampled);
+  return static_cast<double>(due - std::min(due, progress())) / options.clock.rate;
+}
+
+std::vector<std::string> Status::silent_feeds() const {
+  std::vector<std::string> names;
+  for (const LogStatus& log : logs) {
+    if (log.is_silent) names.push_back(log.name);
+  }
+  return names;
 }
 
 std::vector<RunSummary> Status::others_under_way() const {
@@ -296,6 +306,13 @@ std::string describe(const Status& status, const Discrepancy& difference, bool a
         return fmt::format("node {} differs in round {}; the cause is there, or before it", node, difference.round);
       return fmt::format("node {} is the first to differ, in round {}", node, difference.round);
   }
+}
+
+std::string first_few(std::vector<std::string> names) {
+  constexpr std::size_t kMostNamed = 8;
+  const std::size_t more = names.size() - std::min(names.size(), kMostNamed);
+  names.resize(names.size() - more);
+  return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
 std::string describe_logging(const Status& status) {

@@ -54,8 +54,9 @@ struct LogStatus {
   MachineId standby = kNoMachine;  // Once it is warm.
   bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
   bool awaits_graph = false;       // Likewise: its disks take no more until the graph has read it.
+  bool is_silent = false;          // It gets no samples, while other feeds do.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph)
+            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph, is_silent)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };
@@ -113,17 +114,20 @@ struct Status {
   std::string next_name;         // One that is free, to go on under meanwhile.
   bool has_start_time = false;   // Its graph says when round 0 was sampled.
   std::optional<double> room_s;  // For how much longer the disks can take the feeds of a run that has failed.
+  Round sampled = kForever;      // How many rounds of input there can be by now.
+  bool expiring = false;         // It is about to outlast its graph.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
             kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
-            room_s)
+            room_s, sampled, expiring)
 
   void check() const;
 
   // The least that any output has saved, or without outputs the least round of any node.
   Round progress() const;
-  // How far that is behind the schedule of a running observation.
+  // How far that is behind the schedule of a running observation, as far as its input has been sampled.
   double lag_s() const;
+  std::vector<std::string> silent_feeds() const;
   std::vector<RunSummary> others_under_way() const;
   std::vector<MachineId> standing_by() const;  // They could work for the run, and have none of its nodes or logs.
   std::size_t machines_up() const;
@@ -137,7 +141,8 @@ std::string to_text(const std::vector<RunSummary>& runs);
 
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);
-std::string describe_logging(const Status& status);  // Of a run that has failed, and has not been stopped.
+std::string first_few(std::vector<std::string> names);  // Such as "a, b, c and 9 more".
+std::string describe_logging(const Status& status);     // Of a run that has failed, and has not been stopped.
 // Such as "node sum is the first to differ, in round 7".
 // `after_gap`: not all the fingerprints before it are known to have been compared.
 std::string describe(const Status& status, const Discrepancy& difference, bool after_gap);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "core/buffer.hpp"
 #include "core/error.hpp"
 #include "core/loop.hpp"
+#include "core/machine.hpp"
 
 namespace tidelock {
 
@@ -27,7 +29,13 @@ inline void stop_if_failed(DiskResult result, const std::string& path) {
 }
 
 inline constexpr Duration kFullDiskRetry = 500ms;
-inline constexpr std::uint64_t kKeptRoomBytes = 2 * kMiB;  // At most. See Disk::keep_room().
+
+// Room that one run asks to have set aside. It gets all of it or none.
+struct RoomRequest {
+  std::uint64_t bytes = 0;
+  std::uint64_t leaving_bytes = 0;  // What must still be free afterwards.
+};
+using RoomRequests = std::map<RunId, RoomRequest>;
 
 struct FileInfo {
   std::string name;
@@ -82,8 +90,9 @@ class Disk {
   // many bytes have been freed beyond that since it was last called.
   virtual std::uint64_t pace_removals(std::optional<double> /*bytes_per_s*/) { return 0; }
 
-  // Keeps a little room, for small files and checkpoints, from other writes. Call it again as the disk fills.
-  virtual void keep_room() {}
+  // Sets that room aside, and a little for small files. Other writes find the disk full unless all that has been
+  // granted is there. Call it again and again, with all requests that still stand.
+  virtual void keep_room(const RoomRequests& /*requests*/) {}
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.
   virtual Duration longest_wait() = 0;

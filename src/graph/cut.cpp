@@ -69,6 +69,14 @@ CutShape cut_shape(const Graph& graph) {
   return shape;
 }
 
+std::vector<std::uint64_t> snapshot_bytes(const Graph& graph, const CutShape& shape) {
+  std::vector<std::uint64_t> bytes(graph.nodes.size());
+  std::ranges::transform(graph.nodes, bytes.begin(), &NodeSpec::state_bytes);
+  for (const LinkSpec& link : graph.links)
+    bytes[link.from] += std::uint64_t{shape.frames_held(link)} * link.frame_bytes;
+  return bytes;
+}
+
 Round first_output_round(const Graph& graph, const CutShape& shape, const std::vector<Round>& cuts) {
   Round first = 0;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {

@@ -34,6 +34,8 @@ struct CutShape {
 };
 
 CutShape cut_shape(const Graph& graph);
+// By node: the state that its stage declares, and the frames that its links hold.
+std::vector<std::uint64_t> snapshot_bytes(const Graph& graph, const CutShape& shape);
 
 // The first round that every output runs from these cuts on, one for each part. With no output, that every node runs.
 Round first_output_round(const Graph& graph, const CutShape& shape, const std::vector<Round>& cuts);

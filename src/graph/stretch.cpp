@@ -12,10 +12,8 @@ constexpr double kShareOfLogs = 0.05;   // What checkpoints may take, of the roo
 constexpr double kFreeBytesPerS = 4e6;  // beyond this.
 
 double checkpoint_bytes(const Graph& graph) {
-  const CutShape shape = cut_shape(graph);
   double bytes = 0;
-  for (const NodeSpec& node : graph.nodes) bytes += static_cast<double>(node.state_bytes);
-  for (const LinkSpec& link : graph.links) bytes += static_cast<double>(shape.frames_held(link)) * link.frame_bytes;
+  for (const std::uint64_t each : snapshot_bytes(graph, cut_shape(graph))) bytes += static_cast<double>(each);
   return bytes;
 }
 

@@ -40,7 +40,7 @@ class SnapshotReplicator {
  private:
   // Whether a trim up to that cut may free more than a checkpoint would otherwise leave the logs.
   bool frees_room(Round cut) const {
-    const auto is_large = [&](const LogLayout& log) { return cut > 4 * kKeptRoomBytes / log.frame_bytes; };
+    const auto is_large = [&](const LogLayout& log) { return cut > 4 * 2 * kMiB / log.frame_bytes; };
     return plan_.options.retain != kForever && std::ranges::any_of(plan_.logs, is_large);
   }
 

@@ -65,6 +65,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     add_claims(claims, claims_, -1);
     feed_limits_ = feed_limits(plan, *steering_, reports, std::move(claims));
     claims_ = claims_of(plan, *steering_);
+    silences_.update(plan, steering_->graph(), reports, loop_.now());
   }
   keepers_.update(plan, reports);
   read_backs_ = copies_to_read_back(plan, reports);

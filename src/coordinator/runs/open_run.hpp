@@ -5,6 +5,7 @@
 #include "coordinator/facts/count_keepers.hpp"
 #include "coordinator/facts/stored_counts.hpp"
 #include "coordinator/feeds/feed_lags.hpp"
+#include "coordinator/feeds/silences.hpp"
 #include "coordinator/runs/feed_limits.hpp"
 #include "coordinator/runs/rerun_pace.hpp"
 #include "coordinator/runs/run_steering.hpp"
@@ -42,6 +43,7 @@ class OpenRun {
   Duration age() const { return loop_.now() - opened_at_; }
   Duration schedule_age() const { return schedule_.age().value_or(0ns); }
   Duration feed_lag() const { return feed_lags_.longest(); }
+  const Silences& silences() const { return silences_; }
   bool disks_have_followed() const { return !trimmed_.empty(); }
   // How far the disks know the log to be trimmed.
   Round trimmed(const Plan& plan, LogId log) const {
@@ -64,6 +66,7 @@ class OpenRun {
   LinkCounts::Heard links_heard_;  // Since the last step. The machine's next report may be without them.
   Schedule schedule_;
   FeedLags feed_lags_;
+  Silences silences_;
   Lateness lateness_;
   RerunPace pace_;
   std::map<std::string, Time> leased_at_;  // By pin.

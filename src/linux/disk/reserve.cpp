@@ -14,7 +14,7 @@ void Reserve::want(std::uint64_t free_bytes) {
   if (free_bytes + held_ >= kNearlyFullBytes) return void(wanted_ = 0);
   std::error_code unknown;
   const std::uint64_t capacity = std::filesystem::space(folder_.path(), unknown).capacity;
-  if (!unknown) wanted_ = std::min(kKeptRoomBytes, capacity / kLeastParts);
+  if (!unknown) wanted_ = std::min(2 * kMiB, capacity / kLeastParts);
 }
 
 DiskResult Reserve::leave_to(const Write& write) {
