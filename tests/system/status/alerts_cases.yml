@@ -1,5 +1,5 @@
 # For `promtool test rules`. Each case lists all the alerts that fire, so it also shows that the others keep quiet.
-rule_files: [../../deploy/alerts.yml]
+rule_files: [../../../deploy/alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: a cluster that mends a failure by itself wakes nobody
