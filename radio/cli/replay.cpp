@@ -12,6 +12,9 @@ void hand_over(const Graph& source, Round cut, const radio::StateOf& state_of, G
   if (const std::optional<radio::Scan> scan = radio::new_centre(source, graph)) {
     fmt::print(stderr, "the new centre, {},{}, holds throughout, in place of any scans that were ordered\n",
                scan->centre.ra_deg, scan->centre.dec_deg);
+  } else if (radio::plans_other_fields(source, graph)) {
+    fmt::print(stderr,
+               "any scans that were ordered come on top of the new schedule; one new --centre would replace them\n");
   }
 }
 

@@ -77,17 +77,22 @@ bool fixes_schedule(const LoggedOrder& order) {
 
 }  // namespace
 
+bool plans_other_fields(const Graph& source, const Graph& graph) {
+  const std::optional<Setup> before = label_setup(source);
+  const std::optional<Setup> now = label_setup(graph);
+  const auto is_same = [](const Scan& a, const Scan& b) { return a.field == b.field && a.centre == b.centre; };
+  return before && now && !std::ranges::equal(scans_of(*before), scans_of(*now), is_same);
+}
+
 std::optional<Scan> new_centre(const Graph& source, const Graph& graph) {
   const std::optional<Setup> before = label_setup(source);
   const std::optional<Setup> now = label_setup(graph);
   if (!before || !now) return std::nullopt;
-  const std::vector<Scan> planned = scans_of(*before);
   const std::vector<Scan> wanted = scans_of(*now);
   if (wanted.size() != 1 || wanted[0].intent == Intent::idle || field_name(wanted[0]) == kDefaultField)
     return std::nullopt;
-  const bool is_same =
-      planned.size() == 1 && planned[0].field == wanted[0].field && planned[0].centre == wanted[0].centre;
-  if (is_same && std::ranges::none_of(orders_of(*before), fixes_schedule)) return std::nullopt;
+  if (!plans_other_fields(source, graph) && std::ranges::none_of(orders_of(*before), fixes_schedule))
+    return std::nullopt;
   return wanted[0];
 }
 

@@ -13,6 +13,7 @@ bool takes_orders(const Graph& graph);
 // The one field that `graph` follows, if that is not what the source had planned. It then holds throughout, in place of
 // any scans that were ordered. A graph with several scans, or none of its own choosing, has the orders on top.
 std::optional<Scan> new_centre(const Graph& source, const Graph& graph);
+bool plans_other_fields(const Graph& source, const Graph& graph);
 
 // A node's state in the source's checkpoint at the cut, or nothing if the source began there with new stages.
 using StateOf = std::function<std::optional<Buffer>(NodeId)>;
