@@ -23,6 +23,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: No output is being saved}
 
+      - alert: TidelockDelayModelEnding
+        expr: max by (job, run) (tidelock_expiring) == 1
+        labels: {severity: critical}
+        annotations: {summary: A run is about to outlast its delay model}
+
       - alert: TidelockDataUnavailable
         expr: max by (job, run) (tidelock_no_copy_rounds) > 0
         for: 30s

@@ -84,6 +84,8 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
   for (const auto& [labels, status] : runs) {
     if (status->room_s) out.sample("room_seconds", labels, *status->room_s);
   }
+  out.each("expiring", "Whether the run is about to outlast its delay model, or has.", runs,
+           [](const Status& status) { return int{status.expiring}; });
   out.each("rounds_total", "Rounds that every output has saved.", runs, &Status::progress);
   out.each("scheduled_rounds_per_second", "The rate of the schedule; 0 for none.", runs,
            [](const Status& status) { return status.options.clock.rate; });

@@ -6,6 +6,7 @@
 #include "cluster/request.hpp"
 #include "coordinator/logs/proof.hpp"
 #include "coordinator/status/holdback.hpp"
+#include "graph/expiry.hpp"
 
 namespace tidelock {
 namespace {
@@ -143,6 +144,15 @@ void describe_sources(const Plan& plan, const RunReports& reports, Status& statu
     failures.resize(kMostNamed);
   }
   std::ranges::move(failures, std::back_inserter(status.problems));
+}
+
+// By the newest round of any log, since the feeds may be far ahead of the graph.
+void describe_expiry(const Plan& plan, const Graph& graph, Status& status) {
+  const std::optional<Expiry> expiry = expiry_of(graph, plan.options.rounds);
+  if (!expiry || plan.ended()) return;
+  status.expiring =
+      std::ranges::any_of(status.logs, [&](const LogStatus& log) { return log.committed >= expiry->warn_from; });
+  if (status.expiring) status.problems.push_back(expiry->warning);
 }
 
 std::string subject_of(const Need& need) {
@@ -290,6 +300,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     status.problems.push_back(why_feeds_wait(plan, reports));
   describe_sources(plan, reports, status);
   if (plan.state == RunState::failed_but_logging) status.room_s = seconds_of_room(plan, steering, reports);
+  describe_expiry(plan, steering.graph(), status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {

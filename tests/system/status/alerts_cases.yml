@@ -99,6 +99,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelockObservationFailed",run="resumed"}', value: 1}
 
+  - name: a run that nears the end of its delay model is told
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_expiring{job="tidelock",run="week"}', values: 0x4 1x4}
+      - {series: 'tidelock_expiring{job="tidelock",run="night"}', values: 0x9}
+    promql_expr_test:
+      - expr: *firing_by_run
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidelockDelayModelEnding",run="week"}', value: 1}
+
   - name: a lost etcd is told, and so is an old run that stays short of copies
     interval: 15s
     input_series:

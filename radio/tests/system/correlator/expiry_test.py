@@ -1,0 +1,47 @@
+"""A run that would outlast its delay model says so when it is submitted, and again before the model ends."""
+# Cores: 1
+import re
+import unittest
+
+from radio_support.scratch import Scratch, attempt, eventually, tidelock
+from support.watching import get
+
+WARNING = "the delay model ends at round"
+
+
+class Expiry(Scratch):
+    def test_it_is_told_in_time_and_only_of_a_run_that_gets_that_far(self):
+        self.design("--inputs", 2, "--channels", 8, "--bandwidth", 64000, "--integration", 8, "--days", 1)
+        whole = self.folder / "whole.toml"
+        whole.write_text(self.graph.read_text())
+        self.graph.write_text(re.sub(r"expires = \d+", "expires = 1000", whole.read_text()))
+        run = self.start("--rate", "max")
+
+        def feed(first, end):
+            for name in "ant0", "ant1":
+                tidelock("feed", "--dir", run.dir, name, "--from", first, input=bytes(256 * (end - first)))
+
+        def alerted():
+            metrics = get(run.status()["machines"][0]["page"].rstrip("/") + "/metrics").read().decode()
+            return re.findall(r"\ntidelock_expiring\S* (\d)", metrics)
+
+        feed(0, 500)
+        run.wait_for_round(500)
+        run.wait_until(lambda status: not status["problems"])
+        eventually(lambda: alerted() == ["0"], ignoring=OSError)
+        feed(500, 800)
+        run.wait_until(lambda status: any(f"{WARNING} 1000" in problem for problem in status["problems"]))
+        eventually(lambda: alerted() == ["1"], ignoring=OSError)
+
+        def said(name, *options):
+            done = attempt("submit", whole, "--dir", run.dir, "--name", name, *options)
+            self.assertEqual(done.returncode, 0, done.stderr)
+            return done.stderr
+        day = 500 * 86400
+        self.assertIn(f"{WARNING} {day} (2027-01-02T00:00:00 UTC)", said("endless"))
+        self.assertIn("--days", said("long", "--rounds", 2 * day))
+        self.assertNotIn(WARNING, said("short", "--rounds", day))
+
+
+if __name__ == "__main__":
+    unittest.main()
