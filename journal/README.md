@@ -105,6 +105,7 @@ present ones. Begin with the first four.
 
 - [The simulated world](testing/simulated-world.md)
 - [What the seeds found](testing/what-the-seeds-found.md)
+- [Fourteen seeds that failed](testing/fourteen-seeds.md)
 - [What the operators found](testing/what-the-operators-found.md)
 - [Simulating a crowded machine](testing/simulating-a-crowd.md)
 - [Fuzzing the protocols](testing/fuzzing-the-protocols.md)
@@ -385,7 +386,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bugs/789-cut-off-standby-stays-warm.md)
 - [790: after an upgrade a correlator's own graph was called another](bugs/790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bugs/791-earlier-release-still-runs.md)
-- [792: Machines that are cut off with a whole graph can save more than the rest know of](bugs/792-cut-off-machines-save-beyond-the-ceiling.md) **(open)**
+- [792: Machines that are cut off with a whole graph can save more than the rest know of](bugs/792-cut-off-machines-save-beyond-the-ceiling.md)
 - [793: After a power cut a feed may wait for machines that stay off](bugs/793-feed-waits-after-a-power-cut.md) **(open)**
 - [794: A plain `read` that is cut off from a log's head cannot end](bugs/794-read-cut-off-from-the-head.md) **(open)**
 - [795: While old output is computed again, no new output is](bugs/795-old-output-holds-up-new.md) **(open)**
@@ -395,7 +396,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [802: After `forget` of a former coordinator's disk, other bytes were acknowledged for saved rounds](bugs/802-former-coordinator-is-given-up.md)
 - [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bugs/810-lost-output-beyond-a-crash.md)
 - [811: A run whose checkpoint did not fit its disks stood for good](bugs/811-checkpoint-that-never-fits.md)
-- [812: A disk that was left out for a while can bring back input that was never acknowledged](bugs/812-unmounted-disk-brings-a-fork.md) **(open)**
+- [812: A disk that was left out for a while can bring back input that was never acknowledged](bugs/812-unmounted-disk-brings-a-fork.md)
 - [813: A stage that lacked memory on every machine was tried for ever](bugs/813-stage-short-everywhere.md)
 - [814: The repair of a stopped run took the room that it needed to resume](bugs/814-repair-fills-a-stopped-runs-disks.md)
 - [815: An output with no feed caught up for ever if its rate was changed just as its disks were lost](bugs/815-new-rate-as-disks-are-lost.md)
@@ -433,7 +434,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [858: `drain` exited 1 over lost rounds that the machine never had](bugs/858-drain-gives-up-over-rounds-that-it-never-had.md)
 - [859: Just after `recover`, a status could be of no run, with no counts](bugs/859-status-across-the-end-of-a-recovery.md)
 - [860: A damaged file of marks can hold a coded feed up after a power cut](bugs/860-damaged-marks-hold-a-coded-feed-up.md) **(open)**
-- [861: Output that one original disk brings back counts as saved before it has a second copy](bugs/861-returning-disk-counts-as-saved-at-once.md) **(open)**
+- [861: Output that one original disk brings back counts as saved before it has a second copy](bugs/861-returning-disk-counts-as-saved-at-once.md)
 - [880: one stray packet at the head, before the digitiser began, barred the true station for good](bugs/880-stray-at-the-head.md)
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bugs/881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bugs/882-new-standby-drops-packets.md)
@@ -441,7 +442,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [884: A capture that was given again logged a station that began after the feed's end](bugs/884-resumed-capture-takes-a-later-station.md)
 - [885: Pinned output that lost every copy was not computed again, if the pin had no record](bugs/885-pin-with-no-record-is-not-recomputed.md)
 - [886: An export of a run with no record in its retained rounds did not name those that it left out](bugs/886-export-with-no-record-names-nothing.md)
-- [887: On an empty etcd with no agent up, a command with no `--run` says that there is no observation](bugs/887-read-on-an-empty-etcd-says-no-observation.md) **(open)**
+- [887: On an empty etcd with no agent up, a command with no `--run` says that there is no observation](bugs/887-read-on-an-empty-etcd-says-no-observation.md)
 - [891: A coordinator that could send but not hear sometimes stopped the graph for 0.7 s](bugs/891-deaf-coordinator-is-replaced-late.md)
 - [892: The simulator's referee failed on a fork that the cluster had just dropped](bugs/892-referee-asks-for-a-dropped-fork.md)
 - [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bugs/900-checkpoint-on-two-disks-stands-in-for-input.md)
@@ -472,7 +473,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [925: a reader of a copy printed the original's rounds, after that one's etcd and coordinator had paused](bugs/925-reader-of-a-copy-believes-orphans.md)
 - [926: one stage's flush-to-zero changed another's bytes in `reference` and in an archive's audit](bugs/926-flush-to-zero-changes-another-stage.md)
 - [927: a new attendant flagged a paused majority, if their earlier rounds had been trimmed](bugs/927-new-attendant-with-a-short-retention.md)
-- [928: With only two of five or more machines up, no new input is taken](bugs/928-two-of-five-take-no-input.md) **(open)**
+- [928: With only two of five or more machines up, no new input is taken](bugs/928-two-of-five-take-no-input.md)
 - [929: the coordinator could crash when a disk's plan named machines that it did not know](bugs/929-coordinator-crashes-at-a-new-machine.md)
 - [930: an outage in a stream's first half second gave the feed to another station](bugs/930-early-outage-gives-the-feed-away.md)
 - [931: a sender's other polarisation, first heard in a gap, became the feed's stream](bugs/931-other-polarisation-in-a-gap.md)
@@ -526,5 +527,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [994: a sender's other polarisation stood in for the feed's, after both had been muted](bugs/994-muted-streams-agree.md)
 - [995: A capture that was given again logged another host with the feed's station](bugs/995-resumed-capture-takes-another-sender.md)
 - [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bugs/996-fork-takes-a-pin-on-rounds-to-come.md)
-- [997: A fork takes a pin along if the run has trimmed the start of its span](bugs/997-pin-whose-start-was-trimmed-is-dropped.md) **(open)**
+- [997: A fork takes a pin along if the run has trimmed the start of its span](bugs/997-pin-whose-start-was-trimmed-is-dropped.md)
 - [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md) **(open)**

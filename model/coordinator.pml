@@ -25,7 +25,7 @@
 #define needed_every_member false
 #else
 #define needed_every_member \
-  (K > 1 && witnesses == 0 && N - absent - min(restarted, max(W - K, new_disks)) >= VETO)
+  (K > 1 && unmarked - min(unmarked_restarted, max(W - K, new_disks)) >= VETO)
 #endif
 
 #ifdef BUG_TAKE_DECAY_FOR_A_TORN_WRITE
@@ -34,7 +34,7 @@
 #define written (report.sound | report.decayed)
 #endif
 
-hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable, witnesses, new_disks;
+hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable, unmarked, unmarked_restarted, new_disks;
 
 #define count(total, test) \
   total = 0; \
@@ -53,7 +53,8 @@ inline first_vetoed() {
     count(unsure, report.restarted && !contains(written, end));
     count(decayed, contains(report.decayed, end));
     count(wiped, report.wiped && !contains(report.decayed, end));
-    count(witnesses, report.witnessed > end);
+    count(unmarked, report.witnessed <= end);
+    count(unmarked_restarted, report.witnessed <= end && report.restarted);
     if
     :: denials(old) >= VETO || (absent > 0 && needed_every_member && denials(old - 1) >= VETO) -> break
     :: else

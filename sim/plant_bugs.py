@@ -47,6 +47,8 @@ BUGS = {
     "decode with the wrong row": (
         "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
         "inverse.begin(), inverse.begin() + k"),
+    "count what one returning disk has as saved": (
+        "coordinator/logs/catch_up.cpp", "coverage.with_copies(2)", "coverage.with_copies(1)"),
     "trust a torn tail": (
         "log/file_map.cpp", "looks_complete(file) && files_.contains(file.end)", "true"),
     "take a failed fsync for success": (

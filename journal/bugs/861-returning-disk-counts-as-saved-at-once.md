@@ -1,14 +1,15 @@
 # 861: Output that one original disk brings back counts as saved before it has a second copy
 
-**Open.** A backup of everything has been started, and then an original disk returns whose last rounds of an output no other ever had: they count as saved at once, and their bytes are right. Wait for a clean status, which names them until they have been copied.
+A backup of everything had been started, and then an original disk returned whose last rounds of an output no other ever had. They counted as saved at once, and readers were given them. Their bytes were right.
 
-That falls short of B2 in the list of promises.
+**Cause.** [757](757-late-boot-and-one-original.md) added all that such a disk has to the output, since it cannot tell which of it was saved. The copy followed.
+We took this for a matter of backups only. But any tail that is abandoned and whose head returns goes the same way, and [five seeds](../testing/fourteen-seeds.md) broke promise 2 like that.
 
-**Cause.** [757](757-late-boot-and-one-original.md) adds all that such a disk has to the output, since it cannot tell which of it was saved. The copy follows.
+**Fix.** Such rounds wait in `LogLayout::returned`. Machines copy them urgently, and they join the output once two disks have them. Meanwhile the output's end is unknown, so no plain `read` ends short of them.
+If the disk goes first, they are computed again. A recovery need not merge the entry, as we had feared: it drops it, and the disk offers the rounds again.
 
-**Why it is open.** A machine copies only rounds that the plan has in a log, and those count as saved. To copy first takes a new kind of entry in the plan, which recoveries would have to merge. And while no second disk had room,
-rounds that really were saved could not be read. That has not been built. To leave them out instead is 757, which lost saved rounds.
+**Cost.** While no second disk has room, those rounds cannot be read.
 
-**Test.** `tests/system/recovery/returning_disks_output_is_saved_once_copied.py`, which is expected to fail.
+**Test.** `tests/system/recovery/returning_disks_output_is_saved_once_copied.py` and `tests/sim/recovery/returned_output_test.cpp`.
 
 **Found by** a developer, who read the fix of 757.

@@ -41,8 +41,8 @@ last. Rounds that were never written were then declared lost. Of two planted bug
 
 ## What it does not cover
 
-- The ceiling covers what was saved before the tail was abandoned. Machines that are cut off from the coordinator and from
-  etcd, hold the old pair and every connected node, and still reach the feeds, can go on past it for their own readers: [792](../bugs/792-cut-off-machines-save-beyond-the-ceiling.md).
+- Machines that are cut off from the coordinator and from etcd, and hold the old pair and every connected node, can go on
+  for their own readers. The schedule then gives no ceiling: [792](../bugs/792-cut-off-machines-save-beyond-the-ceiling.md).
 - If the coordinator dies with the pair, its successor's count may be a second old, and earlier than every checkpoint that
   is kept. The replay then starts from round 0, or with `--retain` the output waits.
 - Under barrier pacing a graph rests short of the ceiling, so after a recovery the doubt lasts until more input comes. Otherwise [the barrier is the ceiling](../bugs/711-barrier-catches-up-for-ever.md).

@@ -2,13 +2,33 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/checked_file.hpp"
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
+namespace {
+
+struct FileOfMarks {
+  std::map<LogId, Round> marks;
+  TL_FIELDS(marks)
+};
+
+// By the drive's own bytes: the file is damaged, or says that it once was.
+bool has_lost_marks(const SimMachine& machine, RunId run, LogId log) {
+  const auto bytes = machine.computer().drive().durable(run_folder(run) + "/witnessed");
+  if (!bytes) return false;
+  const auto file = decode_file<FileOfMarks>(Buffer(std::string(*bytes)));
+  return !file || (file->marks.contains(~LogId{0}) && !file->marks.contains(log));
+}
+
+}  // namespace
 
 // A log stays closed if it has had all the faults that its code allows for, and the rest of its ensemble may have an
 // old disk. Only a person can say that it has not. An output needs one only if it cannot be made again.
 void Aftermath::act_as_operator() {
+  for (MachineId id = 0; id < plan().machines.size(); ++id) {
+    if (is_gone(id) && plan().machines[id].up) return;  // To forget it would be refused so far.
+  }
   // Nor can the cluster know that all but two of five or more are gone for good, and that it has become smaller.
   std::vector<std::string> gone_for_good;
   for (MachineId id = 0; id < plan().machines.size(); ++id) {
@@ -41,7 +61,14 @@ void Aftermath::act_as_operator() {
         code.w == code.n && absent > 0 && absent + std::ranges::count_if(members, restarted) == code.n;
     if (absent + suspects <= code.w - code.k && !too_old && !all_may_be_old) {
       // So do four, if two are old and one lagged. Once the absent one is known to be lost, that would be three losses.
-      if (code != Code{1, 3, 4} || absent == 0 || std::ranges::count_if(members, restarted) < 2) continue;
+      const bool four_may_be_old = code == Code{1, 3, 4} && std::ranges::count_if(members, restarted) >= 2;
+      // And a coded feed, if but for two old disks too few can read their marks to show that it waited for all.
+      const int without_marks = std::ranges::count_if(members, [&](const Member& then) {
+        return restarted(then) && has_lost_marks(cluster_.machine(plan().machines[then.machine].name), plan().run, log);
+      });
+      const bool lacks_marks =
+          without_marks > 0 && code.n - absent - without_marks - (code.w - code.k) <= code.n - code.w;
+      if (absent == 0 || !(four_may_be_old || (lacks_marks && !code.is_mirror()))) continue;
       const std::string name = plan().machines[std::ranges::find_if(members, gone)->machine].name;
       ++tally_["members forgotten by the operator"];
       cluster_.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::forgotten}, 10s);

@@ -15,7 +15,11 @@ void Reckoning::run(const Amnesia& amnesia) {
   await("finishes", [&] { return forget_wiped_disks(); });
   delete_forks();
   set_aside_unprovable_runs();
-  await("finishes", [&] { return needs_resuming() ? "" : any_problem(); });
+  await("finishes", [&] {
+    const std::string problem = needs_resuming() ? "" : any_problem();
+    if (is_disagreement(problem)) delete_forks();  // A machine that has just come back may only now have been heard.
+    return problem;
+  });
   list_runs();
   await("frees-room", [&] { return room_not_freed(); });
   ++tally_[needs_resuming() ? "trials that ended with output to be made again" : "trials that ended clean"];
@@ -124,7 +128,8 @@ bool Reckoning::may_have_rounds_of_its_own(const Status& fork, const Account& or
   // Nothing that is pinned is deleted, and the operator may have pinned it in the other history.
   const Plan* plan = cluster_.map().find(origin.run());
   const auto is_its_own = [&](const auto& pin) {
-    return plan != nullptr && !plan->seen.includes(pin.second.made) && !run.pins.contains(pin.first);
+    const bool was_asked_again = run.pins.contains(pin.first) && run.pins.at(pin.first).made != pin.second.made;
+    return plan != nullptr && !plan->seen.includes(pin.second.made) && !was_asked_again;
   };
   if (std::ranges::any_of(fork.pins, is_its_own)) return true;
   const Stock stock(cluster_, fork.run, *origin.graph());

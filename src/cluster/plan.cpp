@@ -37,6 +37,7 @@ Plan Plan::tombstone(std::uint64_t order) const {
       if (!logs[log].is_feed && !end.is_provisional)  // It has no bits if every member was heard.
         std::tie(end.heard, end.heard_end) = std::pair(end.heard != 0 ? end.heard : ~0U, end.round);
       if (end.heard == 0) continue;
+      end.is_followed = logs[log].is_feed && logs[log].tail.first > end.round;
       std::map<Epoch, EpochEnd>& kept = rest.erased.ends[log];
       kept[epoch] = end;
       if (kept.size() > std::max<std::size_t>(2, kMostEnds / logs.size())) kept.erase(kept.begin());
@@ -158,6 +159,7 @@ void check_plan(const Plan& plan) {
     well_formed(
         is_known(log.tail.ensemble) && is_placed(log.tail.as_segment()) && std::ranges::all_of(log.sealed, is_placed),
         "a plan that puts a log on no machine");
+    well_formed(!log.returned || is_placed(*log.returned), "a plan that copies a log to no machine");
     well_formed(!log.tail.successor || is_known(log.tail.successor->ensemble), "a plan that takes a log to no machine");
     well_formed(std::ranges::all_of(log.abandoned, is_known, &Abandoned::ensemble),
                 "a plan that left a log on no machine");

@@ -214,13 +214,10 @@ void leave_behind(LogLayout& log, const LogLayout& theirs, const Versions& seen,
   }
   std::vector<Abandoned> tails = theirs.abandoned;
   if (is_unknown) tails.push_back({tail.epoch, tail.ensemble, most_rounds});
-  if (tail.first > log.tail.first) {
-    Abandoned& sealed = tails.emplace_back(Abandoned{tail.epoch, tail.ensemble, tail.first});
-    for (Member& member : sealed.ensemble.members) member.disk = 0;  // They cannot speak for earlier epochs.
-  }
   for (const Abandoned& old : tails) {
     if (std::ranges::count(log.abandoned, old) == 0) log.abandoned.push_back(old);
   }
+  if (tail.first > log.tail.first) log.owe(tail.epoch, tail.ensemble, tail.first);
 }
 
 }  // namespace
@@ -232,7 +229,8 @@ void fence(Plan& plan, Sequence at) {
   plan.halted = true;
   for (LogLayout& log : plan.logs) {
     fence(log.tail);
-    log.owed_end = 0;  // Until the feeds have been sealed.
+    log.returned.reset();  // The disk will offer them again.
+    log.owed_end = 0;      // Until the feeds have been sealed.
     plan.least_epoch_number = std::max(plan.least_epoch_number, number_of(log.tail.epoch) + kEpochLeap);
   }
 }
@@ -269,6 +267,7 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);
     renumber_each(log.tail.ensemble.members);
     renumber_each(log.tail.helpers);
+    if (log.returned) renumber_each(log.returned->holders);
     if (log.tail.successor) renumber_each(log.tail.successor->ensemble.members);
   }
   return plan;
@@ -333,7 +332,11 @@ void absorb(Plan& plan, Plan other, Sequence at) {
         plan.logs[log].end_is_guessed = false;
       const bool takes_theirs =
           plan.unproven && !is_in_doubt && !plan.logs[log].is_feed && has_better_output(other, plan, log);
-      if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);
+      if (takes_theirs) {
+        absorb_trim(other, plan, log);  // While each trim is still with the orders that it was made under.
+        std::swap(plan.logs[log], other.logs[log]);
+        fence(plan, at);
+      }
       const Versions& seen = !takes_theirs ? plan.seen : was_cut_short ? kNothing : other.seen;
       leave_behind(plan.logs[log], other.logs[log], seen, plan.most_rounds);
     }
@@ -390,18 +393,33 @@ void absorb_orders_of_fork(Plan& plan, Plan fork) {
     fork.failure.clear();
   }
   absorb_orders(plan, fork, false);
-  // A pin on rounds that were still to come is meant for whichever version gets them.
+  // A pin was given to the run, so it holds whatever the run still has of its span, or will have.
   Round first = 0;
   for (const LogLayout& log : plan.logs) first = std::max(first, log.trimmed);
+  const auto is_kept = [&](Rounds rounds) {
+    return std::ranges::all_of(plan.logs, [&](const LogLayout& log) { return log.keeps(rounds); });
+  };
+  for (auto& [name, pin] : fork.pins) {
+    if (!is_kept(pin.span)) pin.span.first = first;
+    if (!is_kept(pin.held)) pin.held.first = std::min(first, pin.span.first), pin.cut.reset();
+  }
   std::erase_if(fork.pins, [&](const auto& entry) {
     const Pin& pin = entry.second;
-    const auto has_reached = [&](const LogLayout& log) { return log.tail.first > pin.span.first; };
-    return pin.leased || pin.span.first < first || std::ranges::any_of(fork.logs, has_reached);
+    const auto is_the_same = [&](const auto& own) {
+      return own.second.made == pin.made && own.first.starts_with(entry.first);
+    };
+    return pin.leased || pin.span.empty() || std::ranges::any_of(plan.pins, is_the_same);
   });
-  for (auto& [name, pin] : fork.pins) {
-    if (pin.held.first < first) pin.held.first = first, pin.cut.reset();
-  }
   absorb_pins(plan, fork);
+}
+
+void owe_outputs_of_fork(Plan& plan, const Plan& fork) {
+  if (fork.logs.size() != plan.logs.size() || has_input_beyond(fork, plan)) return;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const LogLayout& theirs = fork.logs[log];
+    if (!theirs.is_feed && theirs.written_end() > plan.logs[log].tail.first)
+      plan.logs[log].owe(theirs.tail.epoch, theirs.tail.ensemble, theirs.written_end());
+  }
 }
 
 void absorb_redundant_fork(Plan& plan, const Plan& fork) {

@@ -46,9 +46,10 @@ std::optional<Plan> joined(const Plan& plan, const Plan& version, Relation relat
 // Of a version that is not from the plan's own past: whether neither is ahead but for outputs and trims.
 bool have_same_input(const Plan& version, const Plan& plan);
 
-// They were given to the run. It keeps its pins, but shares those on rounds to come, and can only lengthen the run's
-// retention.
+// They were given to the run, so that gets its pins too. It can only lengthen the run's retention.
 void absorb_orders_of_fork(Plan& plan, Plan fork);
+// Of a fork with no input of its own. The run's readers may have had its outputs, so the run must get as far.
+void owe_outputs_of_fork(Plan& plan, const Plan& fork);
 // It has been proven, and has turned out to have no input but the plan's.
 void absorb_redundant_fork(Plan& plan, const Plan& fork);
 

@@ -191,6 +191,19 @@ bool has_anything_beyond(const Plan& version, const Erased& seen) {
          std::ranges::any_of(version.pins, is_new);
 }
 
+bool contradicts(const Plan& version, const Erased& seen) {
+  for (const auto& [id, ends] : seen.ends) {
+    if (id >= version.logs.size()) continue;
+    const LogLayout& log = version.logs[id];
+    for (const auto& [epoch, end] : ends) {
+      if (end.is_followed && log.has_epoch(epoch) &&
+          (epoch == log.tail.epoch ? log.written_end() : log.find_segment(epoch)->rounds.end) > end.round)
+        return true;
+    }
+  }
+  return false;
+}
+
 std::uint64_t last_fed_at(const Plan& plan) { return last_fed(plan).at; }
 Position last_fed_in(const Plan& plan) { return last_fed(plan).in; }
 

@@ -34,6 +34,9 @@ Position last_fed_in(const Plan& plan);
 // Whether it has rounds of any log, or a pin, that the deletion did not know of.
 bool has_anything_beyond(const Plan& version, const Erased& seen);
 
+// Whether it has rounds of a feed for which the deleted run had gone on to take others.
+bool contradicts(const Plan& version, const Erased& seen);
+
 // Whether the version has something that the deletion did not know of. That is a tombstone, or its entry in the index.
 bool outlives(const Plan& version, const auto& deletion) {
   return has_anything_beyond(version, deletion.leaves_a_fork ? Erased{} : deletion.erased);

@@ -179,6 +179,8 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
           why_it_cannot_go_on(*plan, run->steering()->graph(), map, state_.index.name_after(plan->name, map)));
   }
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
+  // It may be a blank machine on an emptied etcd, whose disk no recovery would wait for. It could run nothing anyway.
+  if (map.machines.size() < 2) return {};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;

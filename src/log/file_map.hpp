@@ -41,6 +41,7 @@ class FileMap {
   std::vector<Rounds> files_with(Rounds rounds) const;
   // The file that has `round`, or else the next, or else an empty one at kForever.
   Rounds file_from(Round round) const;
+  Round end() const { return files_.empty() ? 0 : files_.rbegin()->second; }
   std::string path(Rounds file) const;
   const ReplicaPlace& place() const { return place_; }
   FileSpan locate(Rounds file, Rounds rounds) const;

@@ -128,17 +128,27 @@ std::vector<Duty> HeldLog::duties(std::optional<Epoch> only) const {
   std::vector<Duty> duties;
   std::size_t rivals_from = 0;  // No earlier duty is of the epoch at hand.
   const auto add = [&](const Segment& segment, Rounds rounds, const Holder& holder, bool urgent) {
-    if (holder.machine != host_.access.self || only.value_or(segment.epoch) != segment.epoch ||
-        std::ranges::count(std::span(duties).subspan(rivals_from), CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
-      return;
-    Duty& duty = duties.emplace_back(Duty{segment, holder.shard, urgent, layout().kept(rounds)});
-    duty.segment.rounds = {duty.kept.next(0), rounds.end};
+    if (holder.machine != host_.access.self || only.value_or(segment.epoch) != segment.epoch) return;
+    // A layout may name one epoch in several places, and the duty is then all that they ask.
+    const std::span rivals = std::span(duties).subspan(rivals_from);
+    const auto rival = std::ranges::find(rivals, CopyId{segment.epoch, holder.shard}, &Duty::id);
+    const bool is_new = rival == rivals.end();
+    Duty& duty = is_new ? duties.emplace_back(Duty{segment, holder.shard}) : *rival;
+    for (const Holder& other : is_new ? std::span<const Holder>{} : segment.holders) {
+      if (std::ranges::count(duty.segment.holders, other) == 0) duty.segment.holders.push_back(other);
+    }
+    duty.urgent |= urgent;
+    duty.kept.add(layout().kept(rounds));
+    duty.segment.rounds = {duty.kept.next(0), std::max(rounds.end, duty.kept.end())};
   };
   for (const Segment& segment : layout().sealed) {
     rivals_from = duties.size();
     for (const Holder& holder : segment.holders) add(segment, segment.rounds, holder, false);
   }
   rivals_from = 0;
+  if (const std::optional<Segment>& returned = layout().returned) {
+    for (const Holder& holder : returned->holders) add(*returned, returned->rounds, holder, true);
+  }
   // Of an abandoned tail it need fetch nothing, but must be able to say how far its copy goes.
   for (const Abandoned& old : layout().abandoned) {
     for (const Holder& holder : old.ensemble.holders()) add({old.epoch, {}, {}, old.ensemble.code}, {}, holder, false);
@@ -257,13 +267,12 @@ Holding HeldLog::holding() const {
   const std::optional<std::size_t> member = membership();
   for (const auto& [id, replica] : replicas_) {
     if (!replica.loaded()) continue;
-    holding.copies.push_back({id.first, replica.durable(), id.second});
+    holding.copies.push_back({id.first, replica.durable(), id.second, 0, replica.files_end()});
     if (id.first == tail.epoch) holding.committed = std::max(holding.committed, replica.commit_mark());
     if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open && witness_.loaded();
     holding.witnessed = witness_.at_most(log_);
-    if (holding.fenced) holding.files_end = replica.files_end();
     holding.decayed = replica.decayed();
     holding.synced_end = std::max({tail.first, in_tail(role_.synced_end), in_tail(role_.successor_synced_end)});
   }

@@ -10,7 +10,8 @@ struct EpochCopy {
   RoundSet rounds;  // Synced, and sound as far as is known.
   Shard shard = kWhole;
   Round read_back_end = 0;  // It has been read from the medium up to here, since the coordinator asked for that.
-  TL_FIELDS(epoch, rounds, shard, read_back_end)
+  Round files_end = 0;      // How far its files go, sound or not.
+  TL_FIELDS(epoch, rounds, shard, read_back_end, files_end)
 };
 
 struct Holding {
@@ -19,7 +20,6 @@ struct Holding {
   Round committed = 0;              // A lower bound for the tail. From its head, exact.
   bool fenced = false;              // It is a member of the tail, and will never append to that epoch again.
   Round synced_end = 0;             // How far this process got in the tail.
-  Round files_end = 0;              // How far its files of the tail go, sound or not.
   RoundSet decayed;                 // In the tail: written whole and damaged since, or unreadable.
   Round heard = 0;                  // From the head: a writer has had the acknowledgement for all rounds below this.
   Round in_memory_from = kForever;  // From the head: it can mend these rounds, whatever happens to the disks.
@@ -33,8 +33,8 @@ struct Holding {
   std::vector<HostId> senders;  // From the head: where its writers are, of those that would draw it.
   Round overdue_end = 0;  // From the head: it committed all below this a second ago, so every member should say so.
   Round witnessed = 0;    // See log/witness.hpp.
-  TL_FIELDS(log, copies, committed, fenced, synced_end, files_end, decayed, heard, in_memory_from, fence_saved,
-            has_writers, laggard, has_gone_on, successor_first, flagged, senders, overdue_end, witnessed)
+  TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from, fence_saved, has_writers,
+            laggard, has_gone_on, successor_first, flagged, senders, overdue_end, witnessed)
 
   const EpochCopy* find(Epoch epoch, Shard shard) const {
     const auto key = [](const EpochCopy& copy) { return std::pair(copy.epoch, copy.shard); };

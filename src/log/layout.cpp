@@ -39,6 +39,7 @@ void LogLayout::trim(Round end, const RoundSet& held) {
 
 bool LogLayout::is_held_by(MachineId id) const {
   return tail.as_segment().is_held_by(id) || (tail.successor && tail.successor->ensemble.includes(id)) ||
+         (returned && returned->is_held_by(id)) ||
          std::ranges::any_of(sealed, [&](const Segment& each) { return each.is_held_by(id); });
 }
 
@@ -56,7 +57,15 @@ Segment LogLayout::segment_of(Round round) const {
 }
 
 Round LogLayout::least_sure_end() const {
-  return catching_up() ? std::ranges::max(abandoned, {}, &Abandoned::ceiling).ceiling : 0;
+  Round end = returned ? returned->rounds.end : 0;
+  for (const Abandoned& old : abandoned) end = std::max(end, old.ceiling);
+  return end;
+}
+
+void LogLayout::owe(Epoch epoch, Ensemble ensemble, Round end) {
+  for (Member& member : ensemble.members) member.disk = 0;
+  Abandoned owed{epoch, std::move(ensemble), end};
+  if (std::ranges::count(abandoned, owed) == 0) abandoned.push_back(std::move(owed));
 }
 
 std::string LogLayout::title() const { return (is_feed ? "feed " : "output ") + name; }

@@ -146,7 +146,8 @@ struct EpochEnd {
   // If one of those disks ever has more, an old copy of it was heard.
   std::uint32_t heard = 0;
   Round heard_end = 0;
-  TL_FIELDS(round, is_provisional, is_foreign, is_recovered, heard, heard_end)
+  bool is_followed = false;  // In a tombstone: the feed had later rounds, in other epochs.
+  TL_FIELDS(round, is_provisional, is_foreign, is_recovered, heard, heard_end, is_followed)
   bool operator==(const EpochEnd&) const = default;
 };
 
@@ -167,8 +168,10 @@ struct LogLayout {
   std::optional<EpochStart> last_written;  // Of the last epoch that is known to have rounds, trimmed or not.
   std::map<Epoch, EpochEnd> epoch_ends;
   bool end_is_guessed = false;  // After a recovery, by `seal --accept-loss`.
+  // Rounds beyond an output's end that a disk has brought back. They are copied, and join it once two disks have them.
+  std::optional<Segment> returned;
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
-            borrowed, epoch_ends, end_is_guessed, last_written)
+            borrowed, epoch_ends, end_is_guessed, last_written, returned)
   bool operator==(const LogLayout&) const = default;
 
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.
@@ -180,7 +183,9 @@ struct LogLayout {
     return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed});
   }
   bool is_tail_written() const { return written_end() > tail.first; }
-  bool catching_up() const { return !abandoned.empty(); }
+  bool catching_up() const { return !abandoned.empty() || returned; }
+  // That epoch may have saved the output up to `end`, whatever those machines have now. So it is made again that far.
+  void owe(Epoch epoch, Ensemble ensemble, Round end);
   // Whether it has yet to be found how far that epoch went, since a recovery or because it was abandoned.
   bool is_in_doubt(Epoch epoch) const {
     return (tail.recovered && tail.is_being_sealed() && (epoch == tail.epoch || epoch == tail.predecessor)) ||

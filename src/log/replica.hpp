@@ -28,7 +28,7 @@ class Replica {
   bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool has_files() const { return !files_.files_with({0, kForever}).empty(); }
-  Round files_end() const { return has_files() ? files_.files_with({0, kForever}).back().end : 0; }
+  Round files_end() const { return files_.end(); }
   bool disk_full() const { return disk_full_ || (held_ && held_for_room_ && !queue_.empty()); }
   const RoundSet& durable() const { return durable_; }
   // Records that were written whole, and have been damaged since; or that cannot be read.

@@ -47,7 +47,7 @@ void CountKeepers::note_ends(const Plan& plan, const Progress& progress) {
     ShownEnd end{layout.tail.epoch, progress.shown_end(layout, log), progress.logs[log].flagged};
     const bool is_in_plan = end.round <= layout.tail.first && (is_at_rest_ || end.round == 0);
     if (layout.borrowed || is_in_plan) continue;
-    if (layout.catching_up() && end.round > progress.committed(log))
+    if (!layout.abandoned.empty() && end.round > progress.committed(log))
       end.epoch = std::ranges::max_element(layout.abandoned, {}, &Abandoned::ceiling)->epoch;
     ends[log] = end;
   }

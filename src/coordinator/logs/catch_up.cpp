@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "log/coverage.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -33,10 +35,43 @@ Round ceiling_from_members(const Plan& plan, const RunReports& reports, LogId lo
   return wiped < ensemble.code.w ? ceiling : kForever;
 }
 
+// Machines that are cut off look dead, and go on as they would while etcd is down. That takes its head and a quorum.
+bool may_still_save(const Plan& plan, const ClusterRecord& cluster, const Abandoned& tail) {
+  const auto is_out_of_sight = [&](const Member& then) {
+    return !plan.machines[then.machine].up && plan.member(then.machine) == then &&
+           cluster.standing(then.machine) != Standing::forgotten;
+  };
+  return is_out_of_sight(tail.ensemble.head()) &&
+         std::ranges::count_if(tail.ensemble.members, is_out_of_sight) >= tail.ensemble.code.w;
+}
+
+bool has_moved_since(const Plan& plan, NodeId node, Sequence sequence) {
+  return plan.moved_in.contains(node) && plan.moved_in.at(node) > sequence;
+}
+
+// How many more rounds the nodes behind that tail can run without those that are in sight. kForever if they need none.
+Round rounds_out_of_sight(const Plan& plan, const Graph& graph, LogId log, const Abandoned& tail) {
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (NodeId node = 0; node < stops.size(); ++node) {
+    if (plan.machines[plan.placement[node]].up && !has_moved_since(plan, node, tail.opened_in)) stops[node] = 0;
+  }
+  return resting_rounds(graph, stops)[graph.log(log).node];
+}
+
+// An input node's former machine may still be reading the feed for that tail, but knows of no later epoch.
+void cut_off_from_input(Plan& plan, const Graph& graph, const Abandoned& tail) {
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    Tail& input = plan.logs[feed].tail;
+    if (input.state == TailState::open &&
+        has_moved_since(plan, graph.log(feed).node, std::max(tail.opened_in, input.opened.in.sequence)))
+      input.state = TailState::sealing;
+  }
+}
+
 // No node runs a round that is not due. That says something of a tail only if it has had no other schedule, and some
 // agent has run ever since it was opened, and so has carried the schedule on without a wall clock.
 Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, const Abandoned& tail,
-                            std::optional<Duration> age) {
+                            std::optional<Duration> age, Round still_to_come) {
   constexpr double kSlackS = 1;
   constexpr double kDrift = 1.001;  // Of one machine's clock against another's.
   const auto is_witness = [&](const auto& machine) {
@@ -45,7 +80,9 @@ Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, cons
   if (!age || plan.options.clock.rate == 0 || tail.opened_in < plan.submitted_in.sequence ||
       tail.opened_in <= plan.fenced_at || std::ranges::none_of(cluster.disturbed_at, is_witness))
     return kForever;
-  const double due = (std::max(0.0, to_seconds(*age)) * kDrift + kSlackS) * plan.options.clock.rate;
+  const double rate = plan.options.clock.rate;
+  const double due =
+      std::max(0.0, to_seconds(*age)) * kDrift * rate + std::max(kSlackS * rate, static_cast<double>(still_to_come));
   return static_cast<Round>(std::min(due + 1, static_cast<double>(kForever)));
 }
 
@@ -64,17 +101,50 @@ bool has_met_other_input(const Plan& plan) {
   });
 }
 
-void extend(LogLayout& log, Segment found) {
-  if (log.sealed.empty() || log.sealed.back().epoch != found.epoch)
-    log.sealed.push_back({found.epoch, found.rounds, {}, found.code});
-  Segment& last = log.sealed.back();
-  log.tail.first = last.rounds.end = found.rounds.end;
-  for (const Holder& holder : found.holders) {
-    if (!last.is_held_by(holder.machine)) last.holders.push_back(holder);
+void add_holders(Segment& segment, const std::vector<Holder>& more) {
+  for (const Holder& holder : more) {
+    if (!segment.is_held_by(holder.machine)) segment.holders.push_back(holder);
   }
-  for (const Holder& holder : log.tail.ensemble.holders()) {
-    if (last.holders.size() < 2 && !last.is_held_by(holder.machine)) last.holders.push_back(holder);
+}
+
+void extend(LogLayout& log, const Segment& found) {
+  if (log.sealed.empty() || log.sealed.back().epoch != found.epoch) log.sealed.push_back(found);
+  log.tail.first = log.sealed.back().rounds.end = found.rounds.end;
+  add_holders(log.sealed.back(), found.holders);
+}
+
+// What the disks have of that epoch beyond where it was given up. `copied` is what was being copied so far.
+void take_back(Plan& plan, const RunReports& reports, LogId log, Epoch epoch, Round committed,
+               const std::optional<Segment>& copied) {
+  LogLayout& layout = plan.logs[log];
+  Tail& tail = layout.tail;
+  Round& given_up_at = layout.epoch_ends.at(epoch).round;
+  Segment found{epoch, {}, {}, tail.ensemble.code};
+  if (copied && copied->epoch == epoch) found.holders = copied->holders;
+  Coverage coverage(found.code);
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RoundSet* copy = reports.copy_on({id}, log, epoch);
+    if (copy == nullptr || copy->end() <= given_up_at) continue;
+    add_holders(found, {{id}});
+    coverage.add(kWhole, *copy);
   }
+  const RoundSet on_one = coverage.readable();
+  const Round end = std::min(on_one.end(), plan.most_rounds);
+  if (end <= committed) return;
+  const bool is_last = committed == tail.first && (layout.sealed.empty() || layout.sealed.back().epoch <= epoch);
+  if (is_last && !has_met_other_input(plan)) {
+    // Members write in order, so a damaged round was on two disks if a later one is.
+    const RoundSet on_two = coverage.with_copies(2);
+    found.rounds = {tail.first, std::min(end, on_one.reach(std::max(tail.first, on_two.end())))};
+    const bool is_saved = on_two.covers(on_one.within(found.rounds));
+    if (!found.rounds.empty() && (!is_saved || tail.state == TailState::open)) {
+      if (is_saved) tail.state = TailState::sealing;
+      return void(layout.returned = std::move(found));
+    }
+    if (!found.rounds.empty()) extend(layout, found);
+  }
+  if (end > tail.first) layout.owe(epoch, tail.ensemble, end);
+  given_up_at = end;
 }
 
 }  // namespace
@@ -105,7 +175,7 @@ EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, E
     const RoundSet* copy = reports.copy_on(ensemble.holder(i), log, epoch);
     if (copy == nullptr) continue;
     const Holding& holding = *reports.holding(then.machine, log);
-    end.heard_end = std::max({end.heard_end, copy->end(), is_tail ? holding.files_end : 0});
+    end.heard_end = std::max({end.heard_end, copy->end(), holding.find(epoch, ensemble.code.shard_of(i))->files_end});
     const Member now = plan.member(then.machine);
     const Incarnation writer = is_tail && i < tail.writers.size() ? tail.writers[i] : then.incarnation;
     if (then.disk != 0 && now.incarnation != writer && (holding.fenced || !is_tail)) end.heard |= 1U << i;
@@ -115,32 +185,17 @@ EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, E
 
 void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log) {
   LogLayout& layout = plan.logs[log];
-  Tail& tail = layout.tail;
+  const Tail& tail = layout.tail;
   if (layout.epoch_ends.empty() || tail.recovered || tail.is_being_sealed() || !reports.all_plans_taken_in()) return;
-  for (auto& [epoch, given_up] : layout.epoch_ends) {
-    Segment found{epoch, {}, {}, tail.ensemble.code};
-    RoundSet rounds;
-    for (MachineId id = 0; id < plan.machines.size(); ++id) {
-      const RoundSet* copy = reports.copy_on({id}, log, epoch);
-      if (copy == nullptr || copy->end() <= given_up.round) continue;
-      found.holders.push_back({id});
-      rounds.add(*copy);
-    }
-    const Round committed = std::max(progress.committed(log), tail.first);
-    const Round end = std::min(rounds.end(), plan.most_rounds);
-    if (end <= committed || epoch >= tail.epoch) continue;
-    const bool is_last = committed == tail.first && (layout.sealed.empty() || layout.sealed.back().epoch <= epoch);
-    if (!is_last || has_met_other_input(plan)) {
-      Abandoned& old = layout.abandoned.emplace_back(Abandoned{epoch, tail.ensemble, end});
-      for (Member& member : old.ensemble.members) member.disk = 0;  // They cannot speak for that epoch.
-    } else if (tail.state == TailState::open) {
-      return void(tail.state = TailState::sealing);
-    } else {
-      found.rounds = {tail.first, end};
-      extend(layout, std::move(found));
-    }
-    given_up.round = end;
+  if (layout.returned && !reports.all_current()) return;
+  const std::optional<Segment> copied = std::exchange(layout.returned, std::nullopt);
+  const auto committed = [&] { return std::max(progress.committed(log), tail.first); };
+  for (const auto& [epoch, end] : layout.epoch_ends) {
+    if (epoch < tail.epoch && !layout.returned) take_back(plan, reports, log, epoch, committed(), copied);
   }
+  // That disk has gone again.
+  if (copied && copied->rounds.end > std::max(committed(), layout.least_sure_end()))
+    layout.owe(copied->epoch, tail.ensemble, copied->rounds.end);
 }
 
 bool is_fed(const Graph& graph, LogId log) {
@@ -199,6 +254,11 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
                      std::optional<Duration> schedule_age) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
+  for (const LogLayout& log : plan.logs) {
+    for (const Abandoned& tail : log.abandoned) {
+      if (may_still_save(plan, reports.cluster(), tail)) cut_off_from_input(plan, graph, tail);
+    }
+  }
   const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
   // Two disks that have not been heard may know of a submission that asked for more.
   const Round from_orders = !reports.may_hide_epochs() && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
@@ -216,7 +276,9 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
       if (!tail.was_hidden || no_epoch_is_hidden)
         tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
       if (!is_fed(graph, log)) {
-        tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age));
+        const Round more =
+            may_still_save(plan, reports.cluster(), tail) ? rounds_out_of_sight(plan, graph, log, tail) : 0;
+        tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age, more));
         const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
         note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
       }

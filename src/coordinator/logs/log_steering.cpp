@@ -19,7 +19,8 @@ void note_disks_heard(EpochEnd& end, const Tail& tail, std::span<const Testimony
   for (std::size_t i = 0; i < members.size(); ++i) {
     const Testimony& member = members[i];
     if (member.holding == nullptr) continue;
-    end.heard_end = std::max(end.heard_end, member.holding->files_end);
+    end.heard_end =
+        std::max(end.heard_end, member.holding->find(tail.epoch, tail.ensemble.code.shard_of(i))->files_end);
     // Also if it has a new disk: the old one may return, and have more than all that were heard.
     if (!member.same_process && !member.outlived_etcd) end.heard |= 1U << i;
   }
@@ -58,11 +59,19 @@ void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
   for (RoundSet* rounds : {&layout.lost, &layout.suspect, &layout.recompute})
     *rounds = rounds->within(layout.kept({0, kForever}));
-  if (!layout.is_feed) take_back_given_up(plan_, reports_, progress_, log);
+  if (!layout.is_feed) take_back(log);
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);
   layout.tail.state == TailState::open ? watch(log, wanted) : seal(log, wanted, remedy);
+}
+
+void LogSteering::take_back(LogId log) {
+  take_back_given_up(plan_, reports_, progress_, log);
+  std::optional<Segment>& returned = plan_.logs[log].returned;
+  if (!returned || !reports_.all_current()) return;
+  const Survey survey(plan_, reports_, log, *returned, returned->rounds);
+  std::ranges::copy(segments_.recruit(log, *returned, survey), std::back_inserter(returned->holders));
 }
 
 void LogSteering::watch(LogId log, bool wanted) {
@@ -182,6 +191,7 @@ bool LogSteering::has_an_old_disk(LogId log, std::span<const Testimony> members)
 void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
+  if (layout.returned && !reports_.all_current()) return;  // Or it would reopen before those rounds could be added.
   const auto members = hear_members(log);
   if (!members || segments_.awaited(tail.helpers) ||
       (layout.is_feed && !plan_.can_vouch(tail.ensemble) && !evidence_is_in_))
@@ -226,7 +236,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
     layout.epoch_ends[tail.successor->epoch] = {last->end, true, false, true};
   layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
-  if (!layout.is_feed) take_back_given_up(plan_, reports_, progress_, log);
+  if (!layout.is_feed) take_back(log);
   wake(log, wanted, remedy);
 }
 

@@ -30,6 +30,7 @@ class LogSteering {
  private:
   MachineId beside(LogId log) const { return place_for_head(plan_, graph_, reports_, log); }
   bool is_needed(MachineId id, LogId log) const { return has_samples(plan_, reports_, id, log); }
+  void take_back(LogId log);
   void watch(LogId log, bool wanted);
   void name_successor(LogId log);
   void switch_to_successor(LogId log, Round first);

@@ -88,10 +88,11 @@ class Hearing {
   // A seal that etcd has lost took rounds in without any witness.
   bool needed_every_member(Round round) const {
     if (code_.is_mirror() || is_recovered_) return false;
-    if (count([&](const Answer& answer) { return answer.holding->witnessed > round; }) > 0) return false;
-    const std::size_t restarted = answers_.size() - count(&Answer::same_process);
+    // One that has the mark, or cannot read its marks, says nothing either way.
+    const auto lacks_mark = [&](const Answer& answer) { return answer.holding->witnessed <= round; };
+    const std::size_t restarted = count([&](const Answer& each) { return lacks_mark(each) && !each.same_process; });
     const std::size_t set_aside = std::max<std::size_t>(allowance(), answers_.size() - count(&Answer::same_disk));
-    return answers_.size() - std::min(restarted, set_aside) >= code_.veto();
+    return count(lacks_mark) - std::min(restarted, set_aside) >= code_.veto();
   }
 
   Code code_;

@@ -108,7 +108,9 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
 
     const Round ceiling = layout.least_sure_end();
     const bool is_bounded = feeds_are_known(plan) && (ceiling < plan.most_rounds || is_fed(*graph_, log));
-    const bool catches_up = can_rewind && is_bounded && reach_from(*cuts.usable(part)).end >= ceiling;
+    // Rounds that a disk has brought back are sooner copied, and one new round would shut them out.
+    const bool catches_up =
+        !layout.returned && can_rewind && is_bounded && reach_from(*cuts.usable(part)).end >= ceiling;
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
     plan.halted |= owed_end > std::exchange(layout.owed_end, owed_end);
   }

@@ -147,6 +147,9 @@ void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
   plan.note_furthest(progress_.furthest);
   plan.processes = progress_.processes;
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
+  for (NodeId node = 0; node < placement.size(); ++node) {
+    if (placement[node] != plan.placement[node]) plan.moved_in[node] = reports.cluster().history.next().sequence;
+  }
   plan.placement = std::move(placement);
   plan.cuts = std::move(cuts);
   note_hangs(plan, cuts_.shape(), progress_);

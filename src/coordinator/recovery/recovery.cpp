@@ -216,7 +216,8 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     std::erase_if(doomed.pins, [&](const auto& pin) {
       const auto twin = origin.pins.find(pin.first);  // The request may have been sent again after the recovery.
       return origin.seen.includes(pin.second.made) ||
-             (twin != origin.pins.end() && twin->second.span == pin.second.span);
+             (twin != origin.pins.end() && twin->second.span == pin.second.span &&
+              twin->second.made != pin.second.made);
     });
     Plan heir = next.runs.at(origin.run);
     absorb_redundant_fork(next.runs.at(origin.run), fork);
@@ -512,11 +513,15 @@ void Recovery::add_run(Plan plan, Proposal& next) const {
 }
 
 void Recovery::add_fork(Plan version, Proposal& next) const {
+  Plan on_the_disks = version;
+  note_output_ends(on_the_disks, next);
+  owe_outputs_of_fork(next.runs.at(version.run), on_the_disks);
   // If it has been forked before, on disks that have yet to be heard, it is given the same id again.
   RunId run = version.run ^ (last_fed_in(version).term << kFamilyBits);
   while (run == 0 || index_.find(run) != nullptr || next.runs.contains(run)) run += RunId{1} << kFamilyBits;
   fence(version, next.sequence() + 1);
-  if (next.runs.at(version.run).state != RunState::deleted)
+  const Plan& left = next.runs.at(version.run);
+  if (left.state != RunState::deleted || contradicts(version, left.erased))
     version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   add_run(as_fork(std::move(version), run), next);
 }

@@ -121,7 +121,7 @@ void ClientSession::await_observation() {
     if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
       continue;
     if (view_.choice().run == 0) {
-      await_choice(kPatience, view_.cluster().is_established);
+      await_choice(kPatience, true);
       if (view_.choice().run != 0 || view_.cluster().phase != Phase::normal) continue;
     }
     if (view_.plan().run == 0 && view_.cluster().is_established) throw BadInput(kNoLatestRun);
@@ -285,6 +285,8 @@ Answer ClientSession::await_answer(const Request& request, Duration timeout) {
     throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",
                               request.options.machines, up));
   }
+  if (!answer && request.verb == Verb::submit && pending.last_error().empty() && view_.cluster().machines.size() == 1)
+    throw Failure("the cluster has only one machine; start another");
   if (!answer && pending.last_error().empty()) throw Failure("no agent of this cluster answers");
   if (!answer) throw Failure("no agent of this cluster answers: " + pending.last_error());
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);

@@ -131,6 +131,70 @@ TEST_F(CatchUp, WithoutFeedsTheScheduleShowsWhenItHasCaughtUp) {
   EXPECT_TRUE(read_ends_at(1'000'000));
 }
 
+// The head's file has records that a power cut tore. They are no sign of a disk that knows more than the deletion did.
+TEST_F(CatchUp, ATornEndOfAnAbandonedTailDoesNotBringADeletedRunBack) {
+  start(kUnfed, 0);
+  const RunId run = cluster.plan().run;
+  lose_all();
+  Drive& drive = holder(0).computer().drive();
+  Drive::Image torn = drive.snapshot();
+  for (auto& [path, bytes] : torn) bytes.append(path.ends_with(".log") ? 200 : 0, '\0');
+  drive.restore(torn);
+  world.run_for(5s);
+  for (const std::size_t index : {0, 1, 2}) holder(index).start();
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.ask({Verb::stop, run}, 10s) && cluster.ask({Verb::remove, run}, 10s));
+  holder(0).computer().cut_power();
+  drive.restore(torn);
+  holder(0).start();
+  world.run_for(10s);
+  EXPECT_THAT(cluster.ask({Verb::list}, 10s).value().runs, testing::IsEmpty());
+}
+
+// The output's machines have every node too, and lose their way to the others and to etcd.
+struct CutOff : CatchUp {
+  void SetUp() override {
+    cluster.add_machines(1, {.cores = 0});
+    world.run_for(100ms);
+    cluster.add_machines(6);
+    std::string text = fmt::format(kGraph, kUnfed);
+    text.replace(text.find("m1"), 2, "m2");
+    ASSERT_TRUE(cluster.submit(parse_graph(text, "pair.toml", cluster.workload().catalog),
+                               {.clock = {.rate = 100}, .machines = 6}));
+    world.run_for(1s);
+    old_members = output().tail.ensemble.members;
+    const std::set<const Computer*> island{&holder(0).computer(), &holder(1).computer(), &holder(2).computer()};
+    for (const Computer* inside : island) {
+      world.etcd().set_reachable(*inside, false);
+      for (const Computer& other : world.computers()) {
+        if (!island.contains(&other)) world.fabric().cut(*inside, other);
+      }
+    }
+    world.run_for(15s);
+    ASSERT_TRUE(cluster.ask({Verb::stop, cluster.plan().run}, 10s));
+    world.run_for(5s);
+  }
+};
+
+TEST_F(CutOff, NoReadEndsUntilTheyAreBackAndThenItHasAllThatTheySaved) {
+  const Round here = saved();
+  EXPECT_FALSE(read_ends_at(1'000'000));
+  world.fabric().heal_all();
+  world.etcd().heal_all();
+  world.run_for(30s);
+  EXPECT_GT(saved(), here + 500);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+}
+
+TEST_F(CutOff, TheScheduleCountsOnceTheyAreForgotten) {
+  for (const std::size_t index : {0, 1, 2}) {
+    const std::string& name = holder(index).computer().name();
+    ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::forgotten}, 10s));
+  }
+  world.run_for(10s);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+}
+
 struct NewSchedule : CatchUp {
   bool submit(const char* source, ClockSettings clock) {
     const Graph graph = parse_graph(fmt::format(fmt::runtime(kGraph), source), "pair.toml", cluster.workload().catalog);

@@ -383,5 +383,52 @@ TEST_F(Wings, AnEndThatWasGuessedTwiceIsShownOnceEveryDiskIsBack) {
   expect_to_go_on(frames({0, kCommon}, 'c'));
 }
 
+// The east saves more, and trims what the west is then told to keep. The west cannot seal the feed, so it cannot stand
+// in for the east either. Both are kept, and the west has the name.
+TEST_F(Wings, ARunDoesNotEndShortOfWhatItsForkHasSavedFromTheSameInput) {
+  options.clock.rate = 20;
+  options.retain = 200;
+  start(6, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  world.run_for(2s);
+  snapshot = world.etcd().snapshot();
+  const bool is_headed_in_the_east = std::ranges::count(east, member(kFeed, 0).computer().name()) > 0;
+  leave_on(is_headed_in_the_east ? east : west);
+  options.retain = 2;
+  resume();
+  world.run_for(20s);
+  const Round end = status().logs[kOutput].committed;
+  const std::string last = read(kOutput, {end - 1, end});
+  ASSERT_EQ(last.size(), kFrameBytes);
+  restart_with(snapshot, is_headed_in_the_east ? west : east);
+  options.retain = kForever;
+  resume();
+  order(Verb::stop, "pair");
+  bool has_forked = false;  // The fork goes by itself once the run has caught up with it.
+  cluster.on_new_plan = [&](const Plan&) {
+    has_forked |= std::ranges::any_of(cluster.map().runs, [](const auto& run) { return run.second.forked_from != 0; });
+  };
+  meet();
+  cluster.on_new_plan = nullptr;
+  ASSERT_TRUE(has_forked);
+  chosen = {"pair"};
+  EXPECT_EQ(read(kOutput, {end - 1, kForever}), last);
+}
+
+TEST_F(Wings, ABlankMachineThatIsAloneOnAnEmptiedEtcdConfirmsNoResumption) {
+  cluster.add_machines(1);
+  Process& client = console.spawn("upload");
+  BlobName blob;
+  client.emplace<BlobUpload>(client.loop(), client.store(), to_blob(graph), [&](const BlobName& name) { blob = name; });
+  world.run_for(2s);
+  // Its client began under records that are lost, so others may have carried it out.
+  Request first{Verb::submit, 0, 1, "pair", blob, meaning_of(graph), options};
+  first.term = cluster.map().history.now().term + 1;
+  ASSERT_TRUE(cluster.ask(first, 10s));
+  EXPECT_FALSE(cluster.submit(graph, options, 10s, "pair"));
+  cluster.add_machines(2);
+  EXPECT_TRUE(cluster.submit(graph, options, 10s, "pair"));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

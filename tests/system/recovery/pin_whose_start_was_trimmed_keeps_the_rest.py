@@ -5,9 +5,8 @@ As in 996, a rack misses part of the night, in which the rest trim. Then etcd is
 end, and goes on beyond all that any machine has. The rest come back. They have trimmed the span's first rounds, so the run takes none of the pin. It then takes the rounds
 that were still to come, and trims them too. With CONTROL=1 the span begins beyond what the rest have trimmed, and the same rounds stay.
 
-Cause: absorb_orders_of_fork (cluster/reconcile.cpp) drops the whole pin if `pin.span.first < first`, rather than keep what is left of it."""
+Cause: absorb_orders_of_fork (cluster/reconcile.cpp) dropped the whole pin if `pin.span.first < first`, rather than keep what is left of it."""
 # Bug: 997
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

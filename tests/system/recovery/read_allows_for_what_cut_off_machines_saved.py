@@ -2,10 +2,9 @@
 """checker/promises/PROMISES.md, R1: without --follow, exit 0 means that all that had been saved was printed.
 
 Three machines have a whole graph with no feed, and its output. They and their reader are cut off from etcd and the coordinator, and go on, as P6 promises.
-The others compute the output again, past the ceiling that the schedule gave, and there the run is stopped. A plain `read` there exits 0, though the first
-reader has been given later rounds."""
+The others compute the output again, past the ceiling that the schedule gave, and there the run is stopped. A plain `read` there exited 0, though the first
+reader had been given later rounds. Once the cut is mended, it must give them all."""
 # Bug: 792
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -23,9 +22,13 @@ with Lab() as c:
     need(until(lambda: followed() > 0 and (x := c.healthy()) and len(x["machines"]) == 6 and x["coordinator"] == "boss"
                and {*x["outputs"][0]["machines"], *(node["machine"] for node in x["nodes"])} == far, 60), "the three do not have it all")
     sh("ip", "link", "set", "near", "down")
-    need(until(lambda: (x := c.status()) and set(x["outputs"][0]["machines"]) == {"b0", "b1"} and c("read", "out").returncode == 0, 90), "it did not catch up")
+    need(until(lambda: (x := c.status()) and set(x["outputs"][0]["machines"]) == {"b0", "b1"}, 90), "the output did not move")
+    ceiling = followed() + 600; need(until(lambda: c.saved() > ceiling, 90), "it did not catch up")
     need(c("stop").returncode == 0, "stop"); time.sleep(3)
     given = followed(); need(until(lambda: followed() > given + 200), "the three did not go on")
     given, r = followed(), c("read", "out")
     print(f"{given} rounds had been saved and read; a plain read exits {r.returncode} with {len(r.stdout) // F}")
-    sys.exit(int(r.returncode == 0 and len(r.stdout) // F < given))
+    if r.returncode == 0 and len(r.stdout) // F < given: sys.exit(1)
+    sh("ip", "link", "set", "near", "up")
+    need(r := until(lambda: (r := c("read", "out")).returncode == 0 and r, 90), "the end stays in doubt")
+    sys.exit(int(r.stdout[:given * F] != (c.root / "followed").read_bytes()[:given * F]))

@@ -4,9 +4,8 @@
 A power cut takes etcd's data, and no agent is up yet. `read` with no --run exits 1 with "this cluster has no observation; submit a graph first".
 With CONTROL=1 it has --run, waits for the agents, and names `recover`.
 
-Cause: ClientSession::await_observation makes sure only if the cluster `is_established`, which an empty etcd never says."""
+Cause: ClientSession::await_observation made sure only if the cluster `is_established`, which an empty etcd never says."""
 # Bug: 887
-# Open: by timing
 from support.lab import *
 
 with Lab() as c:

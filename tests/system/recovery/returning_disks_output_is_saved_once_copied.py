@@ -2,9 +2,9 @@
 """checker/promises/PROMISES.md, B2: a round counts as saved only once two machines have synced it.
 
 As in 757, a backup of everything is started and stopped, and one original disk comes back. It is that of the output's head, which had written more than any other.
-Status counts those rounds as saved at once, and says that they have only one copy until they have been copied. Here that takes long, since the other disks are slow."""
+Status counted those rounds as saved at once, and said that they had only one copy until they had been copied. Here that takes long, since the other disks are slow.
+If the backup got as far as saving rounds of its own, all the rest is computed again instead, so the disks are not slow for ever."""
 # Bug: 861
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -20,14 +20,16 @@ with Lab() as c:
     for name in c.procs: c.sig(name, signal.SIGSTOP)
     for name in ["etcd", *c.machines]: copy(c.root / name, c.root / f"{name}.backup")
     for name in c.procs: c.sig(name, signal.SIGCONT)
-    time.sleep(15); power_off(c, ["etcd"]); power_off(c, ["m1", "m2"]); time.sleep(2); power_off(c)
-    on_two, on_one = max(rounds_on(c.root / m) for m in ("m1", "m2")), rounds_on(c.root / "m0"); need(on_one > on_two, "the head is not ahead")
+    time.sleep(15); power_off(c, ["etcd"]); power_off(c, ["m1", "m2"]); time.sleep(2)
+    on_two = max(rounds_on(c.root / m) for m in ("m1", "m2")); until(lambda: rounds_on(c.root / "m0") > on_two); power_off(c)
+    on_one = rounds_on(c.root / "m0"); need(on_one > on_two, "the head is not ahead")
     (c.root / "m0").rename(c.root / "m0.original"); slow = c.root / "slow"
     for name in ["etcd", *c.machines]: copy(c.root / f"{name}.backup", c.root / name)
     environment = os.environ | {"LD_PRELOAD": str(preload(c, SHIM)), "SLOW_WHILE": str(slow)}
     for name in ["etcd", *c.machines]: c.start(name, env=environment if name in ("m1", "m2") else None)
     need(until(c.status, 60) and c("stop").returncode == 0 and until(c.healthy, 60) and c.saved() < on_two, "the backup has not stopped in time")
     power_off(c, ["m0"]); copy(c.root / "m0.original", c.root / "m0"); slow.touch(); c.start("m0")
-    x = until(lambda: (x := c.status()) and x["outputs"] and x["outputs"][0]["saved"] > on_two and x, 60); need(x, ("the rounds have not come back", on_two, on_one, (c.status() or {}).get("outputs"), (c.status() or {}).get("problems")))
+    counted = lambda: (x := c.status()) and x["outputs"] and x["outputs"][0]["saved"] > on_two and x
+    x = until(counted, 60) or slow.unlink() or until(counted, 60); need(x, ("the rounds have not come back", on_two, on_one, (c.status() or {}).get("outputs"), (c.status() or {}).get("problems")))
     print(f"two originals had {on_two} rounds, and one {on_one}; status counts {x['outputs'][0]['saved']}, with {x['problems']}")
     sys.exit(int("only one copy" in str(x["problems"])))

@@ -213,5 +213,38 @@ TEST(Reconcile, AGuessCastsNoDoubtOnAnEpochThatEndedBeforeIt) {
   EXPECT_EQ(relation_of(past, plan), Relation::behind);
 }
 
+// The later version trimmed under a short retention, and was then given a longer one.
+TEST(Reconcile, ATrimIsNotUndoneByARetentionThatWasAskedForInFullKnowledgeOfIt) {
+  const Tail idle{.epoch = make_epoch(1), .first = 80, .state = TailState::idle};
+  Plan later = version_with({.trimmed = 10, .sealed = {{0, {0, 80}}}, .tail = idle}, 1);
+  later.trimmed_under = 30;
+  later.retentions = {{later.stamp(), 500}};
+  Plan snapshot = version_with({.tail = {.seen_end = 83}}, 2);
+  snapshot.trimmed_under = 30;
+  fence(later, 20);
+  fence(snapshot, 20);
+  absorb(later, snapshot, 21);
+  ASSERT_EQ(later.logs[0].tail.epoch, 0);
+  EXPECT_EQ(later.logs[0].trimmed, 10);
+}
+
+TEST(Reconcile, ARunGetsEachPinOfItsForkAsFarAsItHasNotTrimmedIt) {
+  Plan plan = version_with({.trimmed = 500, .tail = {.first = 400}}, 1);
+  Plan fork = version_with({.sealed = {{0, {0, 700}}}, .tail = {.epoch = make_epoch(1), .first = 700}}, 2);
+  const std::map<std::string, Rounds> asked{
+      {"trimmed", {100, 200}}, {"cut", {450, 900}}, {"past", {550, 600}}, {"now", {650, 900}}, {"later", {800, 900}}};
+  for (const auto& [name, span] : asked)
+    fork.pins[name] = {.span = span, .held = {span.first - 100, span.end}, .made = fork.stamp()};
+  for (int offer = 0; offer < 2; ++offer, plan.logs[0].trim(520, {})) {
+    absorb_orders_of_fork(plan, fork);
+    std::map<std::string, Rounds> spans;
+    for (const auto& [name, pin] : plan.pins) spans[name] = pin.span;
+    std::map<std::string, Rounds> expected = asked;
+    expected.erase("trimmed");
+    expected.at("cut").first = 500;
+    EXPECT_EQ(spans, expected);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock

@@ -109,5 +109,18 @@ TEST_F(LogServices, SegmentsThatCannotBeFetchedDoNotKeepTheRepairerFromTheRest) 
   EXPECT_EQ(services[3]->holdings().at(0).copy_of(kOutOfReach, kWhole)->end(), writer->acked());
 }
 
+// A recovery may make an epoch the tail again that another version of the run had abandoned.
+TEST_F(LogServices, ATailIsCopiedThoughItsEpochIsAlsoListedAsAbandoned) {
+  ASSERT_TRUE(feed());
+  LogLayout& log = latest.logs[0];
+  log.abandoned.push_back({log.tail.epoch, pair_of(0, 2)});
+  log.tail.helpers = {{2}};
+  log.tail.state = TailState::copying;
+  log.tail.copy = {0, kBatch};
+  tell({0, 1, 2});
+  world.run_for(5s);
+  EXPECT_EQ(services[2]->holdings().at(0).copy_of(log.tail.epoch, kWhole)->end(), kBatch);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -203,5 +203,15 @@ TEST_F(ChooseCodedEnd, ThreeNewDisksDoNotShowThatRoundsWhichCannotBeReadWereAckn
   EXPECT_EQ(choose_among({emptied(), emptied(), emptied(), running(150), running(150)}), "100..150");
 }
 
+TEST_F(ChooseEnd, MarksThatCannotBeReadAreDoneWithoutIfEnoughOthersCanBe) {
+  log.tail.ensemble.code = {3, 5, 6};
+  const Testimony ahead = restarted({{100, 150}});
+  const Testimony behind = restarted({{100, 110}});
+  const Testimony damaged = restarted({{100, 110}});
+  holdings.back().witnessed = kForever;
+  EXPECT_EQ(choose_among({ahead, damaged, behind, absent, ahead, behind}), "100..110");
+  EXPECT_EQ(choose_among({ahead, damaged, damaged, absent, ahead, behind}), "wait");
+}
+
 }  // namespace
 }  // namespace tidelock

@@ -1,0 +1,18 @@
+# Fourteen seeds that failed
+
+**The problem.** At 66fdb0d fresh seeds failed nine times as often as before the fixes that led up to it. A seed means the same run only at the same commit, so each was traced there.
+Each remedy was then tried there by itself, but for the two that change a report or the plan, and so reshuffle every seed. Each fault has a test that needs no seed.
+
+| seeds | what happened | the remedy | the test |
+|---|---|---|---|
+| 351300111, 351301454, 351302850; 1481500303 and 1481502428, crowded | The head of an abandoned tail returned, and rounds that only it had counted as saved. | They are copied first: [861](../bugs/861-returning-disk-counts-as-saved-at-once.md). | `ReturnedOutput` |
+| 175800293, shifts | A fork had saved more output from the same input, and the run ended short of what its readers had had. | The run computes those rounds too. | `ARunDoesNotEndShortOfWhatItsForkHasSavedFromTheSameInput` |
+| 175800392, 175802268, shifts | A layout named one epoch twice, and a machine obeyed only the first mention. So a copy was never made. | Its duty is all that the mentions ask. | `ATailIsCopiedThoughItsEpochIsAlsoListedAsAbandoned` |
+| 175800425, shifts | Torn records at the end of an abandoned tail passed for rounds that a deletion had not known of, and the run came back. | A report says how far the files of every epoch go, and not only the tail's. | `ATornEndOfAnAbandonedTailDoesNotBringADeletedRunBack` |
+| 213000922, analysts | Two versions' outputs were swapped before their trims were compared, so each trim was judged by the other's orders. | They are compared first. | `ATrimIsNotUndoneByARetentionThatWasAskedForInFullKnowledgeOfIt` |
+| 1102500095, operators | A blank machine, alone on an emptied etcd, confirmed a resumption. No recovery waits for its disk. | A cluster of one machine confirms none. | `ABlankMachineThatIsAloneOnAnEmptiedEtcdConfirmsNoResumption` |
+| 351303377 | One member could not read its marks, and the feed waited though enough others could. | Only that member's word is left out. | `MarksThatCannotBeReadAreDoneWithoutIfEnoughOthersCanBe` |
+| 1799302944, sources | The same, with too few others: [860](../bugs/860-damaged-marks-hold-a-coded-feed-up.md). The feed is right to wait. | The simulated operator forgets the absent machine, but only if the drives' own bytes show the damage. | |
+| 1102502151, operators | A machine that came back late brought a fork, after the simulated operator had dealt with forks. | The operator deals with that one in the same way. | |
+
+**The wrong guess.** 861 had been left open as a corner of restoring backups. It was more than a third of the failures, and needs no backup at all.
