@@ -1,8 +1,12 @@
 #include "radio/cli/capture.hpp"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <pcap/pcap.h>
+#include <sys/mman.h>
+
+#include <filesystem>
 
 namespace tidelock::cli {
 namespace {
@@ -16,10 +20,10 @@ void* symbol(const char* name) {
 }
 #define LIBPCAP(function) reinterpret_cast<decltype(&function)>(symbol(#function))
 
-pcap* open_capture(const std::string& path) {
+pcap* open_capture(const CaptureFile& capture) {
   std::array<char, PCAP_ERRBUF_SIZE> error = {};
-  if (pcap* file = LIBPCAP(pcap_open_offline)(path.c_str(), error.data())) return file;
-  throw BadInput(fmt::format("cannot read {} as a packet capture: {}", path, error.data()));
+  if (pcap* file = LIBPCAP(pcap_open_offline)(capture.path().c_str(), error.data())) return file;
+  throw BadInput(fmt::format("cannot read {} as a packet capture: {}", capture.name(), error.data()));
 }
 
 radio::LinkLayer layer_of(int type) {
@@ -38,9 +42,33 @@ radio::LinkLayer layer_of(int type) {
 
 }  // namespace
 
-Capture::Capture(const std::string& path)
-    : path_(path),
-      file_(open_capture(path), LIBPCAP(pcap_close)),
+CaptureFile::CaptureFile(const std::string& name) : name_(name), path_(name == "-" ? "/dev/stdin" : name) {
+  if (!can_be_read_twice()) path_ = name;
+}
+
+bool CaptureFile::can_be_read_twice() const {
+  std::error_code unreadable;
+  return path_ != "-" && std::filesystem::is_regular_file(path_, unreadable);
+}
+
+bool CaptureFile::spool() {
+  const Fd pipe(path_ == "-" ? dup(STDIN_FILENO) : open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  spooled_ = Fd(or_fail(memfd_create("capture", MFD_CLOEXEC), "make room for the capture"));
+  path_ = fmt::format("/proc/self/fd/{}", spooled_.get());
+  std::vector<std::byte> chunk(kMiB);
+  for (std::size_t bytes = 0; bytes <= kMostSpooledBytes;) {
+    const ssize_t got = pipe ? TEMP_FAILURE_RETRY(read(pipe.get(), chunk.data(), chunk.size())) : -1;
+    if (got < 0) throw BadInput(fmt::format("cannot read {} as a packet capture: {}", name_, error_text()));
+    if (got == 0) return true;
+    write_fully(spooled_.get(), ByteView(chunk).first(got));
+    bytes += got;
+  }
+  return false;
+}
+
+Capture::Capture(const CaptureFile& file)
+    : path_(file.name()),
+      file_(open_capture(file), LIBPCAP(pcap_close)),
       layer_(layer_of(LIBPCAP(pcap_datalink)(file_.get()))) {}
 
 std::optional<radio::Datagram> Capture::next(radio::Tally& tally) {

@@ -96,7 +96,7 @@ class Demo {
     free_ports.clear();
     for (std::size_t index = 0; index < kAntennas; ++index) {
       script_.start({{self_exe(), "receive", "--dir", path("cluster"), antenna(index), "--listen", addresses_[index],
-                      "--until", to_string(kRounds)}});
+                      "--station", "0", "--until", to_string(kRounds)}});
     }
     script_.sleep(1s);  // Whatever is sent before they listen is lost, and flagged.
     began_ = std::chrono::steady_clock::now();

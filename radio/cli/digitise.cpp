@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "radio/cli/frame_flags.hpp"
+#include "radio/cli/packet_flags.hpp"
 #include "radio/cli/udp.hpp"
 #include "radio/cli/vdif_flags.hpp"
 #include "radio/packets/meerkat.hpp"
@@ -20,6 +21,7 @@ struct Options {
   std::vector<std::string> to;
   std::string interface;
   radio::MeerkatOptions meerkat;
+  std::optional<std::uint16_t> station;
   double rate = 0;
   double lose = 0;
 };
@@ -35,12 +37,16 @@ Packetiser packetiser_for(const Options& options, const radio::VdifOptions& stre
   if (options.format == "spead") {
     if (stream.choice.real == false)
       throw BadInput("a MeerKAT digitiser's samples are real; write the graph with --real");
+    const std::uint64_t digitiser = options.station.value_or(options.meerkat.polarisation);
+    if (digitiser % 2 != options.meerkat.polarisation)
+      throw BadInput("the lowest bit of a MeerKAT digitiser's --station is its --polarisation");
     return {std::gcd(stream.round_bytes, 4096U), static_cast<radio::Position>(stream.sample_rate),
-            std::bind_front(radio::make_meerkat_packet, options.meerkat)};
+            std::bind_front(radio::make_meerkat_packet, options.meerkat, digitiser)};
   }
   if (!stream.start) throw BadInput("name a correlator's graph, or give --start");
   radio::VdifHeader first = radio::VdifHeader::at(*stream.start);
   first.format.parts = stream.choice.real == true ? 1 : 2;
+  first.format.station = options.station.value_or(0);
   first.thread = stream.choice.thread;
   const std::uint64_t second_bytes = stream.sample_rate * first.format.parts;
   const std::size_t values = std::gcd(std::gcd(stream.round_bytes, second_bytes), 8192U);
@@ -59,8 +65,12 @@ int digitise(const Options& options) {
       packetiser_for(options, options.stream.resolve(graph, options.frames.from, round_bytes));
   const double bytes_per_s =
       options.rate > 0 ? options.rate * static_cast<double>(round_bytes) : static_cast<double>(packetiser.second_bytes);
-  std::vector<UdpSender> senders;
-  for (const std::string& address : options.to) senders.emplace_back(address, options.interface);
+  std::vector<std::vector<UdpSender>> copies;  // The packets of each are dealt out to its addresses in turn.
+  for (const std::string& range : options.to) {
+    copies.emplace_back();
+    for (const radio::UdpAddress& address : udp_addresses_of(range))
+      copies.back().emplace_back(address.text(), options.interface);
+  }
   std::mt19937_64 random(std::hash<std::string>{}(options.to[0]));
   std::bernoulli_distribution lost(options.lose);
 
@@ -73,8 +83,8 @@ int digitise(const Options& options) {
     const auto due = began + from_seconds(static_cast<double>(sent) / bytes_per_s);
     if (due > std::chrono::steady_clock::now() + 1ms) std::this_thread::sleep_until(due);
     const Buffer packet = packetiser.make(first + sent, values);
-    for (const UdpSender& sender : senders) {
-      if (!lost(random)) sender.send(packet.view());
+    for (const std::vector<UdpSender>& senders : copies) {
+      if (!lost(random)) senders[(first + sent) / values.size() % senders.size()].send(packet.view());
     }
   }
   return 0;
@@ -83,7 +93,7 @@ int digitise(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->frames.add_to(app);
-  app.add_option("--to", options->to, "Where to send them: hosts, or a multicast group")
+  app.add_option("--to", options->to, "Where to send them: hosts or multicast groups; GROUP+7 deals them out to eight")
       ->type_name("HOST:PORT[,HOST:PORT]")
       ->delimiter(',')
       ->allow_extra_args(false)
@@ -92,6 +102,8 @@ Action define(CLI::App& app) {
   app.add_option("--format", options->format, "vdif, or spead as a MeerKAT digitiser's, with round 0 stamped 0")
       ->check(CLI::IsMember({"vdif", "spead"}).description(""))
       ->capture_default_str();
+  app.add_option("--station", options->station, "Its number; by default 0, or for SPEAD the polarisation")
+      ->transform(station_letters());
   app.add_option("--thread", options->stream.options.choice.thread, "For VDIF")->check(CLI::Range(0, 1023));
   app.add_option("--polarisation", options->meerkat.polarisation, "For SPEAD")->check(CLI::Range(0, 1));
   app.add_option("--sample-rate", options->stream.options.sample_rate, "By default, the correlator's");

@@ -10,18 +10,25 @@
 namespace tidelock::cli {
 namespace {
 
-constexpr int kMostReadsInATurn = 16;  // So that a flood cannot keep the loop from forwarding.
+constexpr int kMostCapturedInATurn = 4096;
+constexpr Duration kListingTime = 2s;  // For which streams are looked for, once it is clear that none will be taken.
 constexpr double kLeastSafeBufferSeconds = 0.1;
 
 }  // namespace
 
-Intake::Intake(const PacketFlags& flags) : flags_(flags) {
+Intake::Intake(const PacketFlags& flags, bool logs) : flags_(flags) {
   if (flags.listen.empty() && flags.pcap.empty()) throw BadInput("say where the packets are, with --listen or --pcap");
+  lacks_declaration_ = logs && !flags.declaration().names_a_digitiser();
   if (flags.pcap.empty()) {
-    socket_.emplace(flags.listen, flags.interface);
-  } else {
-    capture_.emplace(flags.pcap);
+    listeners_.emplace(flags.listen, flags.interface);
+    return;
   }
+  if (file_.emplace(flags.pcap).can_be_read_twice()) lacks_declaration_ = false;
+  if (lacks_declaration_) {
+    fmt::print(stderr, "with no --station or --sender, nothing is logged until all of {} has been read\n", flags.pcap);
+    lacks_declaration_ = !file_->spool();
+  }
+  capture_.emplace(*file_);
 }
 
 void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
@@ -34,27 +41,63 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
       end();  // A gap that is still open is not flagged, since another receiver may have its samples.
     });
   }
-  if (capture_) return void(ticker_.emplace(loop, 1ms, [this] { read_capture(); }));
-  watch_ = loop.watch(socket_->fd(), EPOLLIN, [this](std::uint32_t) { read_socket(); });
-  ticker_.emplace(loop, 10ms, [this] { read_socket(); });
-  fmt::print(stderr, "listening on {}\n", socket_->address());
-  if (static_cast<double>(socket_->buffer_bytes()) >= kLeastSafeBufferSeconds * receiver.bytes_per_s()) return;
+  if (lacks_declaration_ || (file_ && file_->can_be_read_twice() && !receiver.selector().declaration().is_complete())) {
+    survey_.emplace(Survey{receiver.selector().copy(), loop.now()});
+  }
+  if (!capture_ && !survey_) return listen();
+  ticker_.emplace(loop, 1ms, [this] { survey_ ? survey() : read_capture(); });
+}
+
+void Intake::Survey::take(const radio::Datagram& datagram) {
+  if (const auto samples = selector.take(datagram, tally)) reached = samples->end();
+}
+
+void Intake::survey() {
+  bool is_over = false;
+  if (listeners_) listeners_->read(*loop_, loop_->now(), std::bind_front(&Survey::take, &*survey_));
+  try {
+    for (int packets = 0; capture_ && !is_over && packets < kMostCapturedInATurn; ++packets) {
+      const auto datagram = capture_->next(survey_->tally);
+      datagram ? survey_->take(*datagram) : void(is_over = true);
+    }
+  } catch (const BadInput&) {
+    is_over = true;  // The receiver comes to the same place, and has taken what is before it by then.
+  }
+  const bool will_refuse = lacks_declaration_ || survey_->selector.has_heard_several();
+  if (!is_over && !(will_refuse && loop_->now() - survey_->began > kListingTime)) return;
+  if (lacks_declaration_) {
+    std::string heard = survey_->selector.heard();
+    if (heard.empty())
+      heard = survey_->tally.complaint.empty() ? "nothing"
+                                               : "only packets that are left out because " + survey_->tally.complaint;
+    throw BadInput("say whose packets are the feed's, with --station or --sender; heard " + heard);
+  }
+  radio::insist_on_one_stream(survey_->selector);
+  survey_.reset();
+  capture_.emplace(*file_);
+}
+
+void Intake::listen() {
+  std::vector<Address> addresses;
+  for (const UdpListener& socket : listeners_->sockets()) {
+    watches_.push_back(loop_->watch(socket.fd(), EPOLLIN, [this](std::uint32_t) { read_socket(); }));
+    addresses.push_back(socket.address());
+  }
+  ticker_.emplace(*loop_, 10ms, [this] { read_socket(); });
+  fmt::print(stderr, "listening on {}\n", fmt::join(addresses, ", "));
+  const std::size_t buffer_bytes = addresses.size() * listeners_->sockets().front().buffer_bytes();
+  if (static_cast<double>(buffer_bytes) >= kLeastSafeBufferSeconds * receiver_->bytes_per_s()) return;
   fmt::print(
       stderr,
       "the kernel holds only {} KiB of packets; for so fast a stream, run `sysctl net.core.rmem_max=134217728`\n",
-      socket_->buffer_bytes() / kKiB);
+      buffer_bytes / kKiB);
 }
 
 // Time moves on only with the packets, or when there are none, so a receiver that was paused gives none up for late.
 void Intake::read_socket() {
-  for (int reads = 0; reads < kMostReadsInATurn; ++reads) {
-    const Time before = loop_->now();
-    const auto datagrams = socket_->read(*loop_);
-    for (const radio::Datagram& datagram : datagrams) receiver_->take(datagram);
-    if (datagrams.size() == UdpListener::kBatch) continue;
+  const Time before = loop_->now();
+  if (listeners_->read(*loop_, before, [this](const radio::Datagram& datagram) { receiver_->take(datagram); }))
     receiver_->sequencer().advance(before);
-    break;
-  }
   if (receiver_->sequencer().done()) end();
 }
 
@@ -64,7 +107,7 @@ void Intake::read_capture() {
   try {
     // One that can add nothing is read all the same, to see whether the feed has it.
     for (int packets = 0; !receiver_->sequencer().done() || adds_nothing_; ++packets) {
-      if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || packets == 4096) return;
+      if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || packets == kMostCapturedInATurn) return;
       const auto datagram = capture_->next(receiver_->tally());
       if (!datagram) break;
       receiver_->take(*datagram);
@@ -72,7 +115,11 @@ void Intake::read_capture() {
   } catch (const BadInput& error) {
     damage_ = error.what();
   }
-  receiver_->sequencer().finish();
+  try {
+    receiver_->sequencer().finish();
+  } catch (const BadInput& error) {
+    if (damage_.empty()) damage_ = error.what();
+  }
   if (damage_.empty() && (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
     const Round until = flags_.vdif.options.until.value_or(radio::divide_up(backlog.end(), backlog.round_bytes()));
     backlog.flag_up_to(radio::position_of_round(until, backlog.round_bytes()));
@@ -82,12 +129,16 @@ void Intake::read_capture() {
 
 void Intake::end() {
   ended_ = true;
-  watch_ = {};
+  watches_.clear();
   ticker_.reset();
 }
 
 nlohmann::ordered_json Intake::counts() const {
   const radio::Tally& tally = receiver_->tally();
+  std::uint64_t drops = 0;
+  if (listeners_) {
+    for (const UdpListener& socket : listeners_->sockets()) drops += socket.drops();
+  }
   return {{"taken", tally.taken},
           {"missing", tally.missing},
           {"invalid", tally.invalid},
@@ -97,7 +148,7 @@ nlohmann::ordered_json Intake::counts() const {
           {"before", tally.before},
           {"foreign", tally.foreign},
           {"malformed", tally.malformed},
-          {"dropped_by_kernel", socket_ ? socket_->drops() : 0},
+          {"dropped_by_kernel", drops},
           {"saturated_samples", tally.saturated}};
 }
 

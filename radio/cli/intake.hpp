@@ -13,11 +13,12 @@ namespace tidelock::cli {
 class Intake {
  public:
   // Packets gather in the kernel from now on.
-  explicit Intake(const PacketFlags& flags);
+  Intake(const PacketFlags& flags, bool logs);
 
-  // Until the capture ends, the last round that is wanted is settled, or a signal asks it to stop.
+  // Until the capture ends, the last round that is wanted is settled, or a signal asks it to stop. Throws BadInput,
+  // from the loop and before the receiver has been given any packet, if it is not clear which stream is meant.
   void start(EventLoop& loop, radio::Receiver& receiver);
-  bool can_wait() const { return !socket_ || !socket_->is_filling(); }  // To be started.
+  radio::Position reached() const { return survey_ ? survey_->reached : receiver_->sequencer().reached(); }
   bool ended() const { return ended_; }
   bool interrupted() const { return interrupted_; }
 
@@ -28,17 +29,32 @@ class Intake {
   void report_end();
 
  private:
+  // A look at which streams there are, which takes no samples.
+  struct Survey {
+    void take(const radio::Datagram& datagram);
+
+    radio::Selector selector;
+    Time began{};
+    radio::Tally tally;
+    radio::Position reached = 0;
+  };
+
+  void listen();
+  void survey();
   void read_socket();
   void read_capture();
   void end();
   std::string summary() const;
 
   const PacketFlags& flags_;
-  std::optional<UdpListener> socket_;
+  std::optional<UdpListeners> listeners_;
+  std::optional<CaptureFile> file_;
   std::optional<Capture> capture_;
+  std::optional<Survey> survey_;
+  bool lacks_declaration_ = false;  // And nothing shows that only one stream will come.
   EventLoop* loop_ = nullptr;
   radio::Receiver* receiver_ = nullptr;
-  Watch watch_;
+  std::vector<Watch> watches_;
   std::optional<Ticker> ticker_;
   bool ended_ = false;
   bool adds_nothing_ = false;  // The feed was at `--until` from the start.

@@ -1,5 +1,8 @@
 #include "radio/cli/packet_flags.hpp"
 
+#include <cmath>
+#include <regex>
+
 #include "radio/cli/udp.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/packets/vdif_packets.hpp"
@@ -9,6 +12,16 @@ namespace {
 
 constexpr std::uint64_t kMeerkatSampleRate = 1'712'000'000;  // In the L band.
 
+// MeerKAT gives its time of synchronisation in seconds since 1970, perhaps with a fraction.
+std::uint64_t samples_since(const std::string& time, std::int64_t start, std::uint64_t sample_rate) {
+  std::smatch parts;
+  if (!std::regex_match(time, parts, std::regex(R"((\d{9,10})(\.\d{0,18})?)")))
+    return static_cast<std::uint64_t>(start - radio::parse_utc(time)) * sample_rate;
+  const double fraction = std::stod("0" + parts.str(2));
+  return static_cast<std::uint64_t>(start - std::stoll(parts[1])) * sample_rate -
+         std::llround(fraction * static_cast<double>(sample_rate));
+}
+
 radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::VdifOptions& stream) {
   if (stream.choice.real == false)
     throw BadInput("a MeerKAT digitiser's samples are real; write the graph with --real");
@@ -17,24 +30,47 @@ radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::Vdi
   radio::MeerkatOptions options = flags.meerkat;
   if (flags.sync_time.empty()) return options;
   if (!stream.start) throw BadInput("--sync-time needs the time of round 0; give --start");
-  options.first_sample =
-      static_cast<std::uint64_t>(*stream.start - radio::parse_utc(flags.sync_time)) * stream.sample_rate;
+  options.first_sample = samples_since(flags.sync_time, *stream.start, stream.sample_rate);
   return options;
 }
 
 }  // namespace
+
+CLI::Validator station_letters() {
+  const auto to_number = [](std::string& text) {
+    if (std::regex_match(text, std::regex("[A-Za-z][A-Za-z0-9]"))) text = std::to_string(text[0] << 8 | text[1]);
+    return std::string(
+        std::regex_match(text, std::regex(R"(\d{1,15}|0x[[:xdigit:]]{1,12})")) ? "" : "write a number, or two letters");
+  };
+  return {to_number, ""};
+}
+
+radio::Declaration PacketFlags::declaration() const {
+  radio::Declaration stream{.station = station};
+  for (const std::string& sender : senders) stream.senders.push_back(ip_address_of(sender));
+  if (!to.empty() || !listen.empty()) stream.addresses = udp_addresses_of(to.empty() ? listen : to);
+  if (port) stream.addresses = {{.port = *port}};
+  return stream;
+}
 
 void PacketFlags::add_to(CLI::App& app) {
   app.add_option("--format", format, "Of the packets: vdif, or spead from a MeerKAT digitiser")
       ->check(CLI::IsMember({"vdif", "spead"}).description(""))
       ->capture_default_str();
   auto* live =
-      app.add_option("--listen", listen, "Where they come to; a multicast group is joined")->type_name("HOST:PORT");
+      app.add_option("--listen", listen, "Where they come to; a multicast group is joined, and GROUP+7 is eight")
+          ->type_name("HOST:PORT[,...]");
   app.add_option("--interface", interface, "On which to join that group")->needs(live);
   auto* file = app.add_option("--pcap", pcap, "Or a capture of them")->type_name("FILE")->excludes(live);
-  app.add_option("--port", port, "Take only those in it that went to this port")->needs(file);
-  app.add_option("--sender", sender, "Take only those from this host")->type_name("HOST");
-  app.add_option("--station", station, "Take only those with this station's or digitiser's number");
+  app.add_option("--station", station, "Take only those with this station's or digitiser's number")
+      ->transform(station_letters());
+  app.add_option("--sender", senders, "Take only those from these hosts")
+      ->type_name("HOST[,...]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  auto* addresses =
+      app.add_option("--to", to, "Take only those that went to these addresses")->type_name("HOST:PORT[,...]");
+  app.add_option("--port", port, "Or to this port of any host")->needs(file)->excludes(addresses);
   app.add_option("--patience", patience_s, "Seconds to wait for a late packet")
       ->check(CLI::Range(0.0, 60.0))
       ->capture_default_str();
@@ -42,7 +78,7 @@ void PacketFlags::add_to(CLI::App& app) {
       ->check(CLI::Range(0.001, 86400.0))
       ->capture_default_str();
   vdif.add_to(app);
-  app.get_option("--max-gap")->description("The most seconds to flag before the first packet");
+  app.get_option("--max-gap")->description("The most seconds to flag on the word of time stamps alone");
   for (const char* name : {"--thread", "--channel", "--twos-complement", "--symmetric"})
     app.get_option(name)->group("For VDIF");
 
@@ -52,7 +88,9 @@ void PacketFlags::add_to(CLI::App& app) {
   // journal/observatory/receiving-packets.md.
   auto* wide = app.add_flag("--wide", meerkat.wide, "Keep all 10 bits, in 16; not for the correlator");
   for (CLI::Option* option :
-       {first, wide, app.add_option("--sync-time", sync_time, "Or when the stamps were 0, in UTC")->excludes(first),
+       {first, wide,
+        app.add_option("--sync-time", sync_time, "Or when the stamps were 0, in UTC or in seconds since 1970")
+            ->excludes(first),
         app.add_option("--polarisation", meerkat.polarisation, "The one to take")
             ->check(CLI::Range(0, 1))
             ->capture_default_str(),

@@ -50,8 +50,6 @@ class Progress {
     const Rounds before = std::exchange(held_, forwarder_.held());
     if (!before.empty() || !held_.empty())
       tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, held_.first, held_.end));
-    if (const std::string note = forwarder_.note(); std::exchange(note_, note) != note)
-      tidelock::tell_agent(std::string(kSourceNotes) + note);
   }
 
  private:
@@ -63,7 +61,6 @@ class Progress {
   Warmth warmth_ = Warmth::cold;
   Rounds held_;
   std::string notice_;
-  std::string note_;
 };
 
 // `run` takes its cluster away when the run ends, which may be before a receiver has heard of that.
@@ -124,7 +121,7 @@ void check_repeats(ClientSession& session, LogId log, std::array<radio::Position
 int receive(const Options& options) {
   if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
-  Intake intake(options.packets);
+  Intake intake(options.packets, true);
   const LogId log = session.await_feed(options.node);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
   const Graph graph = session.graph();
@@ -166,13 +163,12 @@ int receive(const Options& options) {
   // While a capture is behind the log's end, this is all that shows that its antenna is not silent.
   Round told = 0;
   const auto tell_place = [&] {
-    const Round round = std::max<radio::Position>(0, receiver->sequencer().reached()) / frame_bytes;
+    const Round round = std::max<radio::Position>(0, intake.reached()) / frame_bytes;
     if (reads_capture && teller && std::exchange(told, round) != round)
       tell_agent(fmt::format("{}{}", kSourceIsAt, round));
   };
   if (SourceEnvironment::of_this_process() != nullptr)
     teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(), tell_place(); });
-  run_until([&] { return forwarder.may_take_packets() || !intake.can_wait(); }, [] {});
   intake.start(session.loop(), *receiver);
   const auto is_all_logged = [&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); };
   run_until(is_all_logged, [&] { progress.print(); });

@@ -5,12 +5,16 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include <charconv>
 #include <cstring>
+#include <sstream>
 
 namespace tidelock::cli {
 namespace {
 
 constexpr int kWantedBufferBytes = 128 * kMiB;  // Half a second at 2 Gbit/s. Only what waits in it takes memory.
+constexpr std::size_t kMostAddresses = 256;
+constexpr int kMostInATurn = 512;  // So that a flood cannot keep the loop from forwarding.
 
 SocketAddress find(const Address& address) {
   const auto name = HostPort::parse(address);
@@ -58,7 +62,6 @@ std::optional<T> control_in(msghdr& message, int level, int type) {
   return std::nullopt;
 }
 
-// A socket that is bound to no one address gets the packets of every group that its host has joined.
 radio::IpAddress destination_of(msghdr& message) {
   if (const auto info = control_in<in_pktinfo>(message, IPPROTO_IP, IP_PKTINFO))
     return radio::IpAddress::of(std::as_bytes(std::span(&info->ipi_addr, 1)));
@@ -79,6 +82,27 @@ radio::IpAddress ip_address_of(const std::string& host) {
   return radio::IpAddress::of(host_in(find(HostPort{host}.text()).storage));
 }
 
+std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
+  std::vector<radio::UdpAddress> addresses;
+  std::istringstream items(list);
+  for (std::string item; std::getline(items >> std::ws, item, ',');) {
+    std::uint16_t more = 0;
+    if (const std::size_t plus = item.find('+'); plus != std::string::npos) {
+      const auto [end, error] = std::from_chars(&item[plus + 1], item.data() + item.size(), more);
+      if (error != std::errc{} || (*end != ':' && *end != ']'))
+        throw BadInput(fmt::format("'{}' is not a range of groups; write it as GROUP+7:PORT", item));
+      item.erase(plus, end - &item[plus]);
+    }
+    radio::IpAddress host = radio::IpAddress::of(host_in(find(item).storage));
+    if (addresses.size() + more >= kMostAddresses)
+      throw BadInput(fmt::format("'{}' is more than {} addresses", list, kMostAddresses));
+    for (int count = 0; count <= more; ++count, host = host.next())
+      addresses.push_back({host, HostPort::parse(item)->port});
+  }
+  if (addresses.empty()) throw BadInput(fmt::format("'{}' is not an address; write it as HOST:PORT", list));
+  return addresses;
+}
+
 UdpListener::UdpListener(const Address& address, const std::string& interface) {
   const SocketAddress local = find(address);
   socket_ = open_for(local);
@@ -86,17 +110,20 @@ UdpListener::UdpListener(const Address& address, const std::string& interface) {
     set(socket_, SOL_SOCKET, SO_RCVBUF, kWantedBufferBytes);
   set(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   is_ipv4(local) ? set(socket_, IPPROTO_IP, IP_PKTINFO, 1) : set(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  // Or else one that is bound to no one address would hear whichever groups others on its host have joined.
+  set(socket_, IPPROTO_IP, IP_MULTICAST_ALL, 0);
+  if (!is_ipv4(local)) set(socket_, IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
   if (is_group(local)) {
     set(socket_, SOL_SOCKET, SO_REUSEADDR, 1);  // For a second receiver on this host.
     const group_req group{index_of(interface), local.storage};
     or_fail(set(socket_, is_ipv4(local) ? IPPROTO_IP : IPPROTO_IPV6, MCAST_JOIN_GROUP, group), "join " + address);
   }
   or_fail(bind(fd(), local.get(), local.size), "listen on " + address);
-  address_ = HostPort{HostPort::parse(address)->host, local_port(socket_)}.text();
+  port_ = local_port(socket_);
+  address_ = HostPort{HostPort::parse(address)->host, port_}.text();
 }
 
 std::size_t UdpListener::buffer_bytes() const { return memory_figure(SK_MEMINFO_RCVBUF) / 2; }  // Half is overhead.
-bool UdpListener::is_filling() const { return memory_figure(SK_MEMINFO_RMEM_ALLOC) > buffer_bytes() / 2; }
 std::uint64_t UdpListener::drops() const { return memory_figure(SK_MEMINFO_DROPS); }
 
 std::uint32_t UdpListener::memory_figure(std::size_t index) const {
@@ -106,7 +133,15 @@ std::uint32_t UdpListener::memory_figure(std::size_t index) const {
   return figures[index];
 }
 
-std::span<const radio::Datagram> UdpListener::read(const Loop& loop) {
+const radio::Datagram* UdpListener::peek(const Loop& loop, Time time) {
+  if (unread_.empty() && emptied_at_ < time) {
+    read(loop);
+    if (unread_.size() < kBatch) emptied_at_ = time;
+  }
+  return unread_.empty() ? nullptr : &unread_.front();
+}
+
+void UdpListener::read(const Loop& loop) {
   for (std::size_t i = 0; i < kBatch; ++i) {
     Slot& slot = slots_[i];
     slot.vector = {slot.payload.data(), slot.payload.size()};
@@ -114,17 +149,39 @@ std::span<const radio::Datagram> UdpListener::read(const Loop& loop) {
                             slot.control.data(), slot.control.size()};
   }
   const int count = recvmmsg(fd(), messages_.data(), kBatch, MSG_DONTWAIT, nullptr);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return {};
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
   or_fail(count, "receive on " + address_);
   const Duration unix_time = loop.unix_time();
   const Time now = loop.now();
   for (int i = 0; i < count; ++i) {
     // Never back, even if that clock was just set.
     latest_ = std::max(latest_, now - age_of(messages_[i].msg_hdr, unix_time));
-    datagrams_[i] = {ByteView(slots_[i].payload).first(messages_[i].msg_len), latest_,
-                     radio::IpAddress::of(host_in(slots_[i].sender)), 0, destination_of(messages_[i].msg_hdr)};
+    datagrams_[i] = {ByteView(slots_[i].payload).first(messages_[i].msg_len),
+                     latest_,
+                     radio::IpAddress::of(host_in(slots_[i].sender)),
+                     {destination_of(messages_[i].msg_hdr), port_}};
   }
-  return std::span(datagrams_).first(count);
+  unread_ = std::span(datagrams_).first(count);
+}
+
+UdpListeners::UdpListeners(const std::string& addresses, const std::string& interface) {
+  for (const radio::UdpAddress& address : udp_addresses_of(addresses)) sockets_.emplace_back(address.text(), interface);
+}
+
+// Read one after another, sockets that have filled during a pause would make each other's packets seem late.
+bool UdpListeners::read(const Loop& loop, Time time, const std::function<void(const radio::Datagram&)>& take) {
+  for (int count = 0; count < kMostInATurn; ++count) {
+    UdpListener* oldest = nullptr;
+    Time arrival = sockets_.size() == 1 ? kNever : time;
+    for (UdpListener& socket : sockets_) {
+      const radio::Datagram* next = socket.peek(loop, time);
+      if (next != nullptr && next->arrival <= arrival) oldest = &socket, arrival = next->arrival;
+    }
+    if (oldest == nullptr) return true;
+    take(*oldest->peek(loop, time));
+    oldest->pop();
+  }
+  return false;
 }
 
 UdpSender::UdpSender(const Address& address, const std::string& interface)

@@ -1,8 +1,10 @@
-// UDP sockets, for one host or for a multicast group.
+// UDP sockets, for hosts or for multicast groups.
 #pragma once
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+
+#include <list>
 
 #include "linux/network/socket.hpp"
 #include "radio/packets/datagram.hpp"
@@ -11,23 +13,26 @@ namespace tidelock::cli {
 
 // All of these throw BadInput for an address that makes no sense, and Failure for one that cannot be had.
 radio::IpAddress ip_address_of(const std::string& host);
+// HOST:PORT, or several with commas between. GROUP+7:PORT is that group and the next seven.
+std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list);
 
 class UdpListener {
  public:
-  static constexpr std::size_t kBatch = 32;
-
   // A group is joined on `interface`, or else on the one that the routing table gives.
   UdpListener(const Address& address, const std::string& interface);
 
   int fd() const { return socket_.get(); }
   const Address& address() const { return address_; }
   std::size_t buffer_bytes() const;
-  bool is_filling() const;      // A quarter of that buffer is in use.
   std::uint64_t drops() const;  // By the kernel, because that buffer was full.
-  // A batch, which is good until the next call. Fewer only if no more are waiting.
-  std::span<const radio::Datagram> read(const Loop& loop);
+  // The oldest datagram that has not been popped, which is good until the next call. Null if there is none, as of
+  // `time` or later.
+  const radio::Datagram* peek(const Loop& loop, Time time);
+  void pop() { unread_ = unread_.subspan(1); }
 
  private:
+  static constexpr std::size_t kBatch = 32;
+
   struct Slot {
     std::array<std::byte, 64 * kKiB> payload;
     sockaddr_storage sender;
@@ -35,14 +40,31 @@ class UdpListener {
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
+  void read(const Loop& loop);
   std::uint32_t memory_figure(std::size_t index) const;
 
   Fd socket_;
   Address address_;
+  std::uint16_t port_ = 0;
   Time latest_{};
+  Time emptied_at_ = -kNever;
   std::unique_ptr<Slot[]> slots_ = std::make_unique_for_overwrite<Slot[]>(kBatch);
   std::array<mmsghdr, kBatch> messages_ = {};
   std::array<radio::Datagram, kBatch> datagrams_;
+  std::span<const radio::Datagram> unread_;
+};
+
+// All of a stream's addresses, as if they were one socket.
+class UdpListeners {
+ public:
+  UdpListeners(const std::string& addresses, const std::string& interface);
+
+  const std::list<UdpListener>& sockets() const { return sockets_; }
+  // Passes on those that arrived before `time`, in that order. False if it has left some for the next call.
+  bool read(const Loop& loop, Time time, const std::function<void(const radio::Datagram&)>& take);
+
+ private:
+  std::list<UdpListener> sockets_;
 };
 
 class UdpSender {

@@ -11,7 +11,7 @@ struct Options {
 
 int unpack(const Options& options) {
   EventLoop loop;
-  Intake intake(options.packets);
+  Intake intake(options.packets, false);
   const Graph graph = options.frames.load();
   const auto receiver =
       options.packets.make_receiver(graph, options.frames.from, options.frames.round_bytes(graph), false);

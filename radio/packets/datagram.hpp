@@ -1,58 +1,41 @@
 // A digitiser's UDP packets, before and after they are understood.
 #pragma once
 
-#include <array>
+#include <memory>
 #include <optional>
 
 #include "core/buffer.hpp"
 #include "core/types.hpp"
+#include "radio/packets/address.hpp"
 #include "radio/vdif/position.hpp"
 
 namespace tidelock::radio {
-
-// An IPv6 address, or an IPv4 one in its IPv6 form.
-struct IpAddress {
-  static IpAddress of(ByteView four_or_sixteen) {
-    IpAddress address;
-    address.bytes[10] = address.bytes[11] = std::byte{0xFF};
-    std::ranges::copy_backward(four_or_sixteen, address.bytes.end());
-    return address;
-  }
-  auto operator<=>(const IpAddress&) const = default;
-
-  std::array<std::byte, 16> bytes = {};
-};
 
 struct Datagram {
   ByteView payload;
   Time arrival{};  // At the network card, and not when it was read.
   IpAddress sender;
-  std::uint16_t port = 0;  // That it was sent to,
-  IpAddress destination;   // and the group or host.
+  UdpAddress destination;
 };
 
-// What all the packets of one digitiser have in common.
-struct Signature {
+// What tells streams apart.
+struct Origin {
   IpAddress sender;
   std::uint64_t station = 0;
-  Position size = 0;
-  std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
-  IpAddress destination;          // These two may be all that tells one digitiser's streams apart.
-  std::uint16_t port = 0;
-  auto operator<=>(const Signature&) const = default;
+  UdpAddress destination;
+  auto operator<=>(const Origin&) const = default;
 };
 
 // One packet's, or one heap's, as bytes of the feed.
 struct Samples {
   Position position = 0;
-  Signature signature;
-  Buffer values;      // Empty if the digitiser says that they are invalid.
-  Position wrap = 0;  // If the stamps wrap, it may lie any number of these further on.
-  // Its station names one stream, which may be dealt out to several addresses. So any will do, unless seen to differ.
-  bool may_be_dealt = false;
+  Position size = 0;
+  Buffer values;  // Empty if the digitiser says that they are invalid.
+  Origin origin;
+  std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
+  Position wrap = 0;              // If the stamps wrap, it may lie any number of these further on.
 
-  Position size() const { return signature.size; }
-  Position end() const { return position + size(); }
+  Position end() const { return position + size; }
 };
 
 // What became of the packets so far. A SPEAD heap counts as one.
@@ -81,9 +64,22 @@ struct Tally {
 class Depacketiser {
  public:
   virtual ~Depacketiser() = default;
+  virtual std::unique_ptr<Depacketiser> copy() const = 0;
   virtual std::optional<Samples> take(const Datagram& datagram, Tally& tally) = 0;
   virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
+  void keep_to(std::optional<std::uint64_t> station) { station_ = station; }
+
+ protected:
+  // Asked before anything is learnt from a packet, such as the time of round 0.
+  bool leaves_out(std::uint64_t station, Tally& tally) const {
+    if (station == station_.value_or(station)) return false;
+    tally.leave_out(&Tally::foreign, "it is of --station " + std::to_string(station));
+    return true;
+  }
+
+ private:
+  std::optional<std::uint64_t> station_;
 };
 
 inline std::uint64_t big_endian(ByteView bytes, std::size_t offset, std::size_t count) {

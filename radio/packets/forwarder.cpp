@@ -39,7 +39,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_a
       heard_end_(backlog_.end()),
       finder_(view, log),
       reader_(view.access(), log),
-      mender_(view, log, receiver),
+      mender_(view, log, backlog_),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
   open();
 }
@@ -49,8 +49,6 @@ void Forwarder::open() {
   client_.emplace(view_, log_, acked_);
   client_->on_acked = [this](const Acked& acked) {
     notice_ = acked.notice;
-    const Rounds fresh{acked_, std::min(acked.end, backlog_.ready())};
-    mender_.note_logged(fresh.count() - backlog_.flagged(fresh).count());
     note_acked(acked.end);
   };
   client_->on_refused = [this](const Refused& refused) {
@@ -68,7 +66,6 @@ void Forwarder::note_acked(Round end) {
 
 Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
-  if (client_->stands_by() && !mender_.has_compared_streams()) return Warmth::cold;
   // Only the head tells it which rounds to forget, so its hold fills if it is cut off from that.
   const bool is_filling = backlog_.is_half_full() && view_.loop().now() - found_at_ > kMostSilence;
   if (client_->stands_by() && (is_filling || backlog_.lacks_dropped_samples())) return Warmth::cold;
@@ -78,7 +75,6 @@ Warmth Forwarder::warmth() const {
 
 // A standby tells of them late, so that it does not seem to be ahead of a head that has them too.
 Rounds Forwarder::held() const {
-  if (client_->stands_by() && !mender_.has_compared_streams()) return {};
   Round first = acked_;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->rounds.first <= first; ++gap) first = std::max(first, gap->rounds.end);
@@ -148,8 +144,6 @@ void Forwarder::send() {
   watch_store();
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
-  // Its standby may know that it has taken the wrong stream.
-  if (view_.plan().standbys.contains(log_) && !mender_.has_compared_streams() && !backlog_.is_half_full()) return;
   const Round end = std::min({backlog_.ready(), next_outage().value_or(Rounds{kForever}).first, first_awaited_gap()});
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());

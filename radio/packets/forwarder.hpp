@@ -15,6 +15,7 @@
 #include "client/feed_client.hpp"
 #include "log/reader.hpp"
 #include "radio/packets/mender.hpp"
+#include "radio/packets/receiver.hpp"
 
 namespace tidelock::radio {
 
@@ -38,9 +39,6 @@ class Forwarder {
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
   const std::string& notice() const { return notice_; }
-  // A standby first hears which station the feed has. Its packets wait in the kernel meanwhile.
-  bool may_take_packets() const { return !client_->stands_by() || mender_.has_compared_streams(); }
-  std::string note() const { return mender_.note(); }
   Warmth warmth() const;
   Rounds held() const;  // The first unbroken rounds that it has for the log.
 

@@ -34,11 +34,11 @@ std::optional<Datagram> datagram_in(LinkLayer layer, ByteView packet, Tally& tal
                              "it is a fragment of a datagram; capture where the MTU is large enough");
     }
     datagram.sender = IpAddress::of(ip.subspan(12, 4));
-    datagram.destination = IpAddress::of(ip.subspan(16, 4));
+    datagram.destination.host = IpAddress::of(ip.subspan(16, 4));
     udp = after(ip, 4 * (first & 15));
   } else if (first >> 4 == 6 && ip.size() >= 40 && big_endian(ip, 6, 1) == kUdp) {
     datagram.sender = IpAddress::of(ip.subspan(8, 16));
-    datagram.destination = IpAddress::of(ip.subspan(24, 16));
+    datagram.destination.host = IpAddress::of(ip.subspan(24, 16));
     udp = after(ip, 40);
   } else {
     return {};
@@ -47,7 +47,7 @@ std::optional<Datagram> datagram_in(LinkLayer layer, ByteView packet, Tally& tal
   if (length < kUdpHeaderBytes || length > udp.size()) {
     return tally.leave_out(&Tally::malformed, "it is cut short; capture with a larger snapshot length");
   }
-  datagram.port = big_endian(udp, 2, 2);
+  datagram.destination.port = big_endian(udp, 2, 2);
   datagram.payload = udp.first(length).subspan(kUdpHeaderBytes);
   return datagram;
 }

@@ -72,6 +72,7 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   if (*digitiser % 2 != options_.polarisation) {
     return tally.leave_out(&Tally::foreign, fmt::format("it is of --polarisation {}", *digitiser % 2));
   }
+  if (leaves_out(*digitiser, tally)) return {};
   if (!options_.first_sample && options_.needs_first_sample) {
     throw BadInput(
         fmt::format("the feed has rounds already, so say where round 0 is, with --sync-time or --first-sample; "
@@ -83,13 +84,15 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   const Position sample = near_ + (static_cast<Position>((*stamp - *options_.first_sample - near_) << 16) >> 16);
   if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
   Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
-  const Signature signature{datagram.sender,      *digitiser,   static_cast<Position>(values.size()), 0,
-                            datagram.destination, datagram.port};
   const Position sample_bytes = options_.wide ? 2 : 1;
-  return Samples{sample * sample_bytes, signature, std::move(values), sample_bytes << 48, true};
+  return Samples{.position = sample * sample_bytes,
+                 .size = static_cast<Position>(values.size()),
+                 .values = std::move(values),
+                 .origin = {datagram.sender, *digitiser, datagram.destination},
+                 .wrap = sample_bytes << 48};
 }
 
-Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, ByteView values) {
+Buffer make_meerkat_packet(const MeerkatOptions& options, std::uint64_t digitiser, Position position, ByteView values) {
   std::vector<std::byte> packed(values.size() / kGroupSamples * kGroupBytes);
   for (std::size_t group = 0; group < values.size() / kGroupSamples; ++group) {
     std::uint64_t codes = 0;
@@ -100,7 +103,7 @@ Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, Byt
       packed[group * kGroupBytes + i] = static_cast<std::byte>(codes);
   }
   const std::array<SpeadItem, 4> items = {{{kTimeStamp, true, options.first_sample.value_or(0) + position},
-                                           {kDigitiser, true, options.polarisation},
+                                           {kDigitiser, true, digitiser},
                                            {kStatus, true, 0},
                                            {kSamples, false, 0}}};
   return make_spead_packet(1 + 2 * (position / values.size()) + options.polarisation, items, packed);

@@ -16,6 +16,7 @@ struct MeerkatOptions {
 class MeerkatDepacketiser final : public Depacketiser {
  public:
   explicit MeerkatDepacketiser(const MeerkatOptions& options);
+  std::unique_ptr<Depacketiser> copy() const override { return std::make_unique<MeerkatDepacketiser>(options_); }
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
   void note_position(Position position) override { near_ = position / (options_.wide ? 2 : 1); }
 
@@ -29,6 +30,6 @@ class MeerkatDepacketiser final : public Depacketiser {
 };
 
 // What a digitiser would send for these bytes of a feed, of which there are a multiple of 4.
-Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, ByteView values);
+Buffer make_meerkat_packet(const MeerkatOptions& options, std::uint64_t digitiser, Position position, ByteView values);
 
 }  // namespace tidelock::radio

@@ -59,8 +59,7 @@ const Heap* HeapAssembler::take(const Datagram& datagram, Tally& tally) {
     return tally.leave_out(&Tally::malformed, "it does not fit in its heap, or the heap is too large"), nullptr;
   }
   if (heap_.payload.size() == *size) return &heap_;
-  return join({datagram.sender, datagram.destination, datagram.port, *counter, *size}, *offset, datagram.arrival,
-              tally);
+  return join({datagram.sender, datagram.destination, *counter, *size}, *offset, datagram.arrival, tally);
 }
 
 // A heap that is never finished needs no count here. It leaves a gap, which is counted.

@@ -31,8 +31,7 @@ class HeapAssembler {
  private:
   struct Key {
     IpAddress sender;
-    IpAddress destination;
-    std::uint16_t port = 0;
+    UdpAddress destination;
     std::uint64_t counter = 0;
     std::uint64_t size = 0;
     auto operator<=>(const Key&) const = default;

@@ -48,18 +48,20 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   if (header.thread != options_.choice.thread) {
     return tally.leave_out(&Tally::foreign, fmt::format("it is of --thread {}", header.thread));
   }
+  if (leaves_out(format.station, tally)) return {};
   for (const std::string& misfit : {decoder_.misfit(format), header.misfit(options_.sample_rate)}) {
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
   }
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
   if (!options_.start) options_.start = start_by_default(options_, header);
 
-  Samples samples{header.position(*options_.start, options_.sample_rate),
-                  {datagram.sender, format.station, static_cast<Position>(format.values()),
-                   options_.sample_rate * format.parts, datagram.destination, datagram.port}};
+  Samples samples{.position = header.position(*options_.start, options_.sample_rate),
+                  .size = static_cast<Position>(format.values()),
+                  .origin = {datagram.sender, format.station, datagram.destination},
+                  .bytes_per_s = options_.sample_rate * format.parts};
   if (header.invalid) return samples;
   if (clipping_.size() > kMostStreams) clipping_.clear();
-  Clipping& clipping = clipping_[samples.signature];
+  Clipping& clipping = clipping_[samples.origin];
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
     if (!decoder_.decode(format, frame.subspan(format.header_bytes), values, clipping))
       tally.saturated += values.size();

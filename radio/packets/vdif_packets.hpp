@@ -11,6 +11,7 @@ namespace tidelock::radio {
 class VdifDepacketiser final : public Depacketiser {
  public:
   explicit VdifDepacketiser(const VdifOptions& options) : options_(options), decoder_(options.choice) {}
+  std::unique_ptr<Depacketiser> copy() const override { return std::make_unique<VdifDepacketiser>(options_); }
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
   std::string advice() const override { return decoder_.advice(); }
 
@@ -19,7 +20,7 @@ class VdifDepacketiser final : public Depacketiser {
 
   VdifOptions options_;
   VdifDecoder decoder_;
-  std::map<Signature, Clipping> clipping_;
+  std::map<Origin, Clipping> clipping_;
   bool has_serials_ = false;  // As of the last packet that showed it.
 };
 

@@ -129,9 +129,8 @@ struct Mend {
   MachineId standby = kNoMachine;  // Who sends it, unless that is the source at the head.
   RoundSet rounds;
   RoundSet lacking;  // Bytes of the body that stand for samples which the standby lacks too.
-  Buffer stream;     // Which the sender follows, if any. Only sources understand it.
   Incarnation to = 0;
-  TL_FIELDS(run, to, log, standby, rounds, lacking, stream)
+  TL_FIELDS(run, to, log, standby, rounds, lacking)
 };
 
 }  // namespace tidelock

@@ -1,0 +1,56 @@
+// Picks a feed's packets out of all that come. Which those are is declared, and never guessed from what came first, or
+// most: a receiver that has just started would guess otherwise than the one before it.
+#pragma once
+
+#include <map>
+
+#include "radio/packets/datagram.hpp"
+
+namespace tidelock::radio {
+
+// A part that is empty admits any.
+struct Declaration {
+  std::vector<IpAddress> senders;
+  std::optional<std::uint64_t> station;
+  std::vector<UdpAddress> addresses;
+
+  bool names_a_digitiser() const { return !senders.empty() || station.has_value(); }
+  bool is_complete() const {  // No two streams can fit it.
+    return senders.size() == 1 && station && !addresses.empty() && !addresses.front().host.is_any();
+  }
+};
+
+class Selector {
+ public:
+  Selector(Declaration declaration, std::unique_ptr<Depacketiser> format);
+  Selector copy() const { return {declaration_, format_->copy()}; }  // It has heard no stream.
+
+  // Accounts for a datagram that gives no samples of the declared stream.
+  std::optional<Samples> take(const Datagram& datagram, Tally& tally);
+  void narrow_to(const Origin& digitiser);
+
+  const Declaration& declaration() const { return declaration_; }
+  Depacketiser& format() const { return *format_; }
+  // What it has admitted differs in something that the declaration leaves open, or has contradicted itself.
+  bool has_heard_several() const { return has_heard_several_; }
+  std::string heard() const;  // On one line, as the options that would declare each stream.
+
+ private:
+  struct Fingerprint {
+    Position position = kFar;
+    const Origin* origin = nullptr;
+    std::uint32_t checksum = 0;
+  };
+
+  bool count_as_one(const Origin& one, const Origin& other) const;
+  bool contradicts_another(const Samples& samples, const Origin& origin);
+
+  Declaration declaration_;
+  std::unique_ptr<Depacketiser> format_;
+  std::map<Origin, std::uint64_t> packets_;
+  std::vector<Fingerprint> recent_;  // By the packet's number. Empty while all have one origin.
+  int discord_ = 0;                  // Rises with each contradiction, and falls with each other packet.
+  bool has_heard_several_ = false;
+};
+
+}  // namespace tidelock::radio
