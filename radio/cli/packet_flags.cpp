@@ -27,6 +27,7 @@ radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::Vdi
     throw BadInput("a MeerKAT digitiser's samples are real; write the graph with --real");
   if (stream.choice.real && flags.meerkat.wide)
     throw BadInput("a correlator takes samples of 8 bits; leave out --wide");
+  if (stream.choice.lower_sideband == true) throw BadInput("only VDIF can be turned over; leave out --sideband");
   radio::MeerkatOptions options = flags.meerkat;
   if (flags.sync_time.empty()) return options;
   if (!stream.start) throw BadInput("--sync-time needs the time of round 0; give --start");
@@ -79,7 +80,8 @@ void PacketFlags::add_to(CLI::App& app) {
       ->capture_default_str();
   vdif.add_to(app);
   app.get_option("--max-gap")->description("The most seconds to flag on the word of time stamps alone");
-  for (const char* name : {"--thread", "--channel", "--twos-complement", "--symmetric"})
+  for (const char* name :
+       {"--thread", "--channel", "--twos-complement", "--symmetric", "--sideband", "--ignore-extended"})
     app.get_option(name)->group("For VDIF");
 
   auto* first = app.add_option("--first-sample", meerkat.first_sample, "The time stamp of round 0");

@@ -14,6 +14,12 @@ std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
       app.add_option("--channel", options.choice.channel, "The channel of that thread to take")->capture_default_str(),
       app.add_flag("--twos-complement", options.choice.twos_complement, "The samples are not offset binary"),
       app.add_flag("--symmetric", options.choice.symmetric, "With 4 bits, zero lies between codes 7 and 8, not at 8"),
+      app.add_option_function<std::string>(
+             "--sideband", [this](const std::string& side) { options.choice.lower_sideband = side == "lower"; },
+             "upper, or lower to turn the spectrum over")
+          ->check(CLI::IsMember({"upper", "lower"}).description("")),
+      app.add_flag("--ignore-extended", options.choice.ignore_extended,
+                   "The extended headers are wrong; do not read them"),
       app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
       app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
       app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")

@@ -19,6 +19,9 @@ void convert_standard_input(const radio::VdifOptions& options, int output) {
   fmt::print(stderr, "VDIF thread {}: {} valid frames, {} invalid, {} repeated or too late; {:.1f} rounds flagged\n",
              options.choice.thread, counts.frames, counts.invalid, counts.dropped,
              static_cast<double>(counts.flagged_bytes) / static_cast<double>(options.round_bytes));
+  if (counts.damaged > 0)
+    fmt::print(stderr, "{} damaged frames or stretches were passed over; the first was {}\n", counts.damaged,
+               converter.first_damage());
   if (counts.clipped > 0)
     fmt::print(stderr, "{} frames were flagged since the digitiser clipped too many of their values\n", counts.clipped);
   if (!converter.advice().empty()) fmt::print(stderr, "{}\n", converter.advice());

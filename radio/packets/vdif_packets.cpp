@@ -42,14 +42,18 @@ ByteView VdifDepacketiser::frame_in(ByteView payload) {
 std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& tally) {
   const ByteView frame = frame_in(datagram.payload);
   if (frame.empty()) return tally.leave_out(&Tally::malformed, "it is not a VDIF frame");
-  const VdifHeader header = VdifHeader::parse(frame);
+  VdifHeader header = VdifHeader::parse(frame);
   const VdifFormat& format = header.format;
   if (std::string flaw = format.flaw(); !flaw.empty()) return tally.leave_out(&Tally::malformed, std::move(flaw));
   if (header.thread != options_.choice.thread) {
     return tally.leave_out(&Tally::foreign, fmt::format("it is of --thread {}", header.thread));
   }
   if (leaves_out(format.station, tally)) return {};
-  for (const std::string& misfit : {decoder_.misfit(format), header.misfit(options_.sample_rate)}) {
+  const VdifExtension extension(format, frame, options_.choice);
+  header.invalid |= extension.marks_invalid();
+  for (const std::string& misfit :
+       {decoder_.misfit(format), header.invalid ? "" : extension.misfit(options_.sample_rate),
+        header.misfit(options_.sample_rate)}) {
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
   }
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
@@ -60,6 +64,7 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   .origin = {datagram.sender, format.station, datagram.destination},
                   .bytes_per_s = options_.sample_rate * format.parts};
   if (header.invalid) return samples;
+  if (advice_.empty()) advice_ = extension.advice();
   if (clipping_.size() > kMostStreams) clipping_.clear();
   Clipping& clipping = clipping_[samples.origin];
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {

@@ -13,7 +13,7 @@ class VdifDepacketiser final : public Depacketiser {
   explicit VdifDepacketiser(const VdifOptions& options) : options_(options), decoder_(options.choice) {}
   std::unique_ptr<Depacketiser> copy() const override { return std::make_unique<VdifDepacketiser>(options_); }
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
-  std::string advice() const override { return decoder_.advice(); }
+  std::string advice() const override { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
 
  private:
   ByteView frame_in(ByteView payload);
@@ -21,6 +21,7 @@ class VdifDepacketiser final : public Depacketiser {
   VdifOptions options_;
   VdifDecoder decoder_;
   std::map<Origin, Clipping> clipping_;
+  std::string advice_;
   bool has_serials_ = false;  // As of the last packet that showed it.
 };
 

@@ -5,7 +5,6 @@
 
 #include <array>
 #include <cmath>
-#include <cstring>
 
 #include "radio/stages/frames.hpp"
 
@@ -13,17 +12,10 @@ namespace tidelock::radio {
 namespace {
 
 constexpr std::uint64_t kPatienceFrames = 16384;  // Many turns of the 1,024 threads that a stream can have.
-
-// VDIF has no magic number, but what is mistaken for it often has.
-const char* guess(std::uint32_t first_word) {
-  switch (first_word) {
-    case 0xA1B2C3D4:
-    case 0xA1B23C4D:
-    case 0x0A0D0D0A: return "but a packet capture; give it to `tidelock receive` or `tidelock unpack` with --pcap";
-    case 0xABADDEED: return "but Mark 5B";
-    default: return "or it is damaged at its start";
-  }
-}
+// So many bad frames in a row are no accident: the recording has changed, or its time has jumped.
+constexpr std::uint64_t kMostDamagedInARow = 64;
+constexpr std::uint64_t kMostDamagedAtTheEnd = 4;
+constexpr const char* kLacksRate = "these VDIF headers do not say how many samples make a second; give --sample-rate";
 
 }  // namespace
 
@@ -41,93 +33,85 @@ VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
       first_(position_of_round(options.from, options.round_bytes)),
       next_(first_),
       end_(options.until ? position_of_round(*options.until, options.round_bytes) : kFar) {
-  if (options.sample_rate == 0 || options.sample_rate > kMaxSampleRate) {
-    throw BadInput("VDIF headers do not say how many samples make a second; give --sample-rate");
-  }
+  if (options.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
+  framer_.on_frame = [this](const VdifHeader& header, ByteView frame) { return take(header, frame), !done(); };
+  framer_.on_damage = [this](const std::string& problem) { note_damage(problem); };
 }
 
-void VdifConverter::refuse(const std::string& problem) const {
-  throw BadInput(fmt::format("the VDIF frame at byte offset {}: {}", offset_, problem));
+std::string VdifConverter::at_offset(const std::string& problem) const {
+  return fmt::format("the VDIF frame at byte offset {}: {}", framer_.offset(), problem);
 }
 
-void VdifConverter::refuse_damage(const std::string& problem) const {
-  if (recognised_) refuse(problem);
-  throw BadInput(fmt::format("this is not VDIF, {} (read as a frame at byte offset {}: {})", guess(first_word_),
-                             offset_, problem));
+// It leaves a gap, which is flagged like any other.
+void VdifConverter::note_damage(const std::string& problem) {
+  if (counts_.damaged++ == 0) first_damage_ = at_offset(problem);
+  if (damaged_in_a_row_++ == 0) lasting_damage_ = at_offset(problem);
+  if (damaged_in_a_row_ == kMostDamagedInARow) throw BadInput(lasting_damage_);
 }
 
 void VdifConverter::push(ByteView bytes) {
-  unparsed_.insert(unparsed_.end(), bytes.begin(), bytes.end());
-  ByteView rest = unparsed_;
-  while (!done() && rest.size() >= VdifHeader::kLegacyBytes) {
-    const VdifHeader header = VdifHeader::parse(rest);
-    const std::size_t frame_bytes = header.format.frame_bytes;
-    if (offset_ == 0) std::memcpy(&first_word_, rest.data(), sizeof first_word_);
-    recognised_ |= offset_ > 0 && frame_bytes == last_length_;
-    check_format(header);
-    if (rest.size() < frame_bytes) break;
-    take(header, rest.first(frame_bytes).subspan(header.format.header_bytes));
-    rest = rest.subspan(frame_bytes);
-    offset_ += frame_bytes;
-    last_length_ = frame_bytes;
-  }
-  unparsed_.erase(unparsed_.begin(), unparsed_.end() - std::ssize(done() ? ByteView() : rest));
+  if (!done()) framer_.push(bytes);
 }
 
 void VdifConverter::finish() {
   if (done()) return;
+  framer_.finish();
   drop_strays_at_the_end();
   while (!held_.empty()) release_first();
-  if (!done() && !unparsed_.empty()) refuse_damage(fmt::format("it is cut short, after {} bytes", unparsed_.size()));
+  if (!done() && damaged_in_a_row_ >= std::clamp<std::uint64_t>(counts_.frames, 1, kMostDamagedAtTheEnd))
+    throw BadInput(lasting_damage_);
   if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
   if (next_ == first_ && !options_.until) refuse(fmt::format("the stream ends before round {}", options_.from));
   flag_up_to(options_.until ? end_ : position_of_round(divide_up(next_, options_.round_bytes), options_.round_bytes));
 }
 
-// Recorders leave rubbish in the header of an invalid frame, so only its length has to make sense.
-void VdifConverter::check_format(const VdifHeader& header) {
-  const VdifFormat& format = header.format;
-  if (format.frame_bytes <= format.header_bytes)
-    refuse_damage(fmt::format("its length, {} bytes, leaves no room for data", format.frame_bytes));
-  if (header.invalid) {
-    const auto same_length = [&](const auto& thread) { return thread.second.frame_bytes == format.frame_bytes; };
-    if (threads_.empty() || std::ranges::any_of(threads_, same_length)) return;
-    refuse_damage(fmt::format("its length, {} bytes, is that of no thread", format.frame_bytes));
-  }
-  if (const std::string flaw = format.flaw(); !flaw.empty()) refuse_damage(flaw);
-  if (threads_.try_emplace(header.thread, format).first->second != format) {
-    refuse_damage(fmt::format("its length, station or kind of sample is not that of thread {} so far", header.thread));
-  }
-}
-
-void VdifConverter::take(const VdifHeader& header, ByteView payload) {
+void VdifConverter::take(VdifHeader header, ByteView frame) {
   if (header.thread != options_.choice.thread) {
     if (++frames_of_others_ == kPatienceFrames && counts_.frames + counts_.invalid == 0) refuse_absent_thread();
     return;
   }
+  const VdifExtension extension(header.format, frame, options_.choice);
+  header.invalid |= extension.marks_invalid();
   if (header.invalid) {
     ++counts_.invalid;
     // If it can be placed, the feed goes on through an outage. If not, the gap that it leaves is flagged later.
-    const auto known = threads_.find(header.thread);
-    const bool sensible = known != threads_.end() ? known->second == header.format : header.format.flaw().empty();
-    if (sensible && options_.start && misfit(header).empty() && follows_on(header)) {
+    const auto known = framer_.threads().find(header.thread);
+    const bool sensible =
+        known != framer_.threads().end() ? known->second == header.format : header.format.flaw().empty();
+    if (sensible && options_.start && options_.sample_rate != 0 && decoder_.misfit(header.format).empty() &&
+        header.misfit(options_.sample_rate).empty() && jump(header).empty() && follows_on(header)) {
       hold(position_of(header), std::vector(header.format.values(), kFlagByte));
     }
     return;
   }
+  if (options_.sample_rate == 0) options_.sample_rate = extension.sample_rate();
+  if (options_.sample_rate == 0 || options_.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
   if (!options_.start) options_.start = start_by_default(options_, header);
-  if (const std::string problem = misfit(header); !problem.empty()) refuse(problem);
-  ++counts_.frames;
+  if (const std::string problem = misfit(header, extension); !problem.empty()) {
+    // Frames that count on beyond a second's end show a wrong rate, however many of each second fit.
+    const bool counts_on =
+        last_frame_ && header.frame - *last_frame_ == 1 && !header.misfit(options_.sample_rate).empty();
+    return !last_frame_ || counts_on ? refuse(problem) : note_damage(problem);
+  }
+  if (const std::string problem = jump(header); !problem.empty()) return note_damage(problem);
+  if (counts_.frames++ == 0) advice_ = extension.advice();
+  last_frame_ = header.frame;
+  damaged_in_a_row_ = 0;
   std::vector<std::byte> values(header.format.values());
-  if (!decoder_.decode(header.format, payload, values, clipping_)) ++counts_.clipped;
+  if (!decoder_.decode(header.format, frame.subspan(header.format.header_bytes), values, clipping_)) ++counts_.clipped;
   hold(position_of(header), std::move(values));
 }
 
 // Why a well-formed frame cannot go into this feed, if it cannot.
-std::string VdifConverter::misfit(const VdifHeader& header) const {
+std::string VdifConverter::misfit(const VdifHeader& header, const VdifExtension& extension) const {
+  if (std::string problem = decoder_.misfit(header.format); !problem.empty()) return problem;
+  if (std::string problem = extension.misfit(options_.sample_rate); !problem.empty()) return problem;
+  return header.misfit(options_.sample_rate);
+}
+
+// Why its time cannot be believed, if it cannot.
+std::string VdifConverter::jump(const VdifHeader& header) const {
   const VdifFormat& format = header.format;
-  if (std::string problem = decoder_.misfit(format); !problem.empty()) return problem;
-  if (std::string problem = header.misfit(options_.sample_rate); !problem.empty()) return problem;
   const double gap_s =
       static_cast<double>(position_of(header) - next_) / static_cast<double>(options_.sample_rate * format.parts);
   const bool before_the_feed = next_ == first_ && gap_s < 0;
@@ -145,7 +129,8 @@ bool VdifConverter::is_after_an_outage(const VdifHeader& header, double gap_s) c
   const std::int64_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
   const auto most = static_cast<Position>(options_.max_gap_s * options_.sample_rate * header.format.parts);
   return (next_ > 0 && std::abs(header.unix_time() - now) <= options_.max_gap_s) ||
-         options_.is_logged(position_of(header) - most);
+         (damaged_in_a_row_ < kMostDamagedAtTheEnd &&
+          options_.is_logged(position_of(header) - most));  // That takes time.
 }
 
 // The stamp of an invalid frame may be rubbish too. Believed, it would have true frames given up for lost.
@@ -225,7 +210,7 @@ void VdifConverter::flag_up_to(Position position) {
 
 void VdifConverter::refuse_absent_thread() const {
   std::vector<std::uint32_t> seen;
-  for (const auto& [thread, format] : threads_) seen.push_back(thread);
+  for (const auto& [thread, format] : framer_.threads()) seen.push_back(thread);
   refuse(seen.empty() ? "there is none"
                       : fmt::format("none so far is of thread {}; give --thread, one of {}", options_.choice.thread,
                                     fmt::join(seen, ", ")));

@@ -1,7 +1,8 @@
 // Turns one channel of one thread of a VDIF stream into an antenna's feed.
 //
-// A sample's time stamp decides its place in the feed, and whatever is invalid or missing there is flagged. What comes
-// out depends on the bytes that go in, never on when or in what pieces they come, so a resend repeats it exactly.
+// A sample's time stamp decides its place in the feed, and whatever is invalid, damaged or missing there is flagged.
+// What comes out depends on the bytes that go in, never on when or in what pieces they come, so a resend repeats it
+// exactly.
 #pragma once
 
 #include <functional>
@@ -9,7 +10,8 @@
 #include <optional>
 
 #include "core/types.hpp"
-#include "radio/vdif/vdif_decoder.hpp"
+#include "radio/vdif/vdif_extension.hpp"
+#include "radio/vdif/vdif_framer.hpp"
 
 namespace tidelock::radio {
 
@@ -43,26 +45,30 @@ class VdifConverter {
     std::uint64_t frames = 0;   // Valid ones, of the thread.
     std::uint64_t invalid = 0;  // Of the thread.
     std::uint64_t dropped = 0;  // Repeated, or too late.
+    std::uint64_t damaged = 0;  // Frames, or longer stretches, of any thread.
     std::uint64_t clipped = 0;  // Valid, but flagged since the digitiser was overloaded.
     std::uint64_t flagged_bytes = 0;
   };
 
   VdifConverter(const VdifOptions& options, Sink sink);
+  VdifConverter(const VdifConverter&) = delete;
 
-  // Both throw BadInput, which gives the byte offset of a damaged frame.
+  // Both throw BadInput, with a byte offset, if frames go on being damaged or of no use.
   void push(ByteView bytes);
   void finish();  // Fills up the last round with flags.
 
   bool done() const { return next_ >= end_; }
   const Counts& counts() const { return counts_; }
-  std::string advice() const { return decoder_.advice(); }
+  const std::string& first_damage() const { return first_damage_; }
+  std::string advice() const { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
 
  private:
-  [[noreturn]] void refuse(const std::string& problem) const;
-  [[noreturn]] void refuse_damage(const std::string& problem) const;
-  void take(const VdifHeader& header, ByteView payload);
-  void check_format(const VdifHeader& header);
-  std::string misfit(const VdifHeader& header) const;
+  std::string at_offset(const std::string& problem) const;
+  [[noreturn]] void refuse(const std::string& problem) const { throw BadInput(at_offset(problem)); }
+  void note_damage(const std::string& problem);
+  void take(VdifHeader header, ByteView frame);
+  std::string misfit(const VdifHeader& header, const VdifExtension& extension) const;
+  std::string jump(const VdifHeader& header) const;
   Position position_of(const VdifHeader& header) const {
     return header.position(*options_.start, options_.sample_rate);
   }
@@ -78,12 +84,12 @@ class VdifConverter {
   VdifDecoder decoder_;
   Clipping clipping_;
   Sink sink_;
-  std::vector<std::byte> unparsed_;
-  std::uint64_t offset_ = 0;  // Of the frame being parsed.
-  std::uint32_t first_word_ = 0;
-  std::uint32_t last_length_ = 0;
-  bool recognised_ = false;  // Two frames in a row have had the same length, which chance would not give.
-  std::map<std::uint32_t, VdifFormat> threads_;
+  VdifFramer framer_;
+  std::optional<std::uint32_t> last_frame_;  // Its number, of the last that was taken.
+  std::uint64_t damaged_in_a_row_ = 0;
+  std::string lasting_damage_;  // The first of those.
+  std::string first_damage_;
+  std::string advice_;
   struct Held {
     std::vector<std::byte> values;
     std::size_t overtaken = 0;  // How many frames from before it have come after it.

@@ -31,6 +31,12 @@ int level_of(int code, std::uint32_t bits, bool symmetric) {
   }
 }
 
+// To negate every other value conjugates complex samples, and mirrors the band of real ones.
+void turn_over(std::span<std::byte> values) {
+  for (std::size_t i = 1; i < values.size(); i += 2)
+    values[i] = static_cast<std::byte>(-std::to_integer<int>(values[i]));
+}
+
 }  // namespace
 
 std::string VdifDecoder::misfit(const VdifFormat& format) const {
@@ -94,10 +100,14 @@ bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<s
       }
   }
   if (bits_ == 4 && is_overloaded(values, recent)) return std::ranges::fill(values, kFlagByte), false;
-  if (bits_ != 4 || summed_ > kMostSummed) return true;
+  if (bits_ == 4 && summed_ <= kMostSummed) note_mean(values);
+  if (choice_.lower_sideband == true) turn_over(values);
+  return true;
+}
+
+void VdifDecoder::note_mean(std::span<const std::byte> values) {
   for (const std::byte value : values) sum_ += static_cast<std::int8_t>(value);
   summed_ += std::ssize(values);
-  return true;
 }
 
 std::string VdifDecoder::advice() const {

@@ -16,9 +16,11 @@ namespace tidelock::radio {
 struct VdifChoice {
   std::uint32_t thread = 0;
   std::uint32_t channel = 0;
-  bool twos_complement = false;  // Against the standard, but some recorders write it.
-  bool symmetric = false;        // With 4 bits, zero lies between two codes.
-  std::optional<bool> real;      // What the samples must be.
+  bool twos_complement = false;        // Against the standard, but some recorders write it.
+  bool symmetric = false;              // With 4 bits, zero lies between two codes.
+  std::optional<bool> real;            // What the samples must be.
+  std::optional<bool> lower_sideband;  // Its spectrum is turned over. If this is not said, a header must not say so.
+  bool ignore_extended = false;
 };
 
 // Of one stream's last frames.
@@ -40,6 +42,7 @@ class VdifDecoder {
   std::string advice() const;
 
  private:
+  void note_mean(std::span<const std::byte> values);
   void tabulate(std::uint32_t bits);
   bool is_overloaded(std::span<const std::byte> values, Clipping& recent) const;
   template <std::size_t kPerByte>

@@ -1,0 +1,67 @@
+#include "radio/vdif/vdif_extension.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <cstring>
+
+namespace tidelock::radio {
+namespace {
+
+// ALMA's has a serial number and the hardware's status, which change nothing about the samples.
+enum Version : std::uint32_t { kNict = 1, kAlma = 2, kVlba = 3, kMultiplexed = 4, kMark5b = 0xAB };
+
+}  // namespace
+
+VdifExtension::VdifExtension(const VdifFormat& format, ByteView frame, const VdifChoice& choice)
+    : format_(format), choice_(choice) {
+  TL_ASSERT(frame.size() >= format.header_bytes);
+  if (format.header_bytes > VdifHeader::kLegacyBytes && !choice.ignore_extended)
+    std::memcpy(words_.data(), &frame[VdifHeader::kLegacyBytes], sizeof words_);
+}
+
+std::uint64_t VdifExtension::stated_rate() const {
+  if (version() != kNict && version() != kVlba) return 0;
+  return std::uint64_t{words_[0] & 0x7FFFFF} * ((words_[0] >> 23 & 1) != 0 ? 1'000'000 : 1000);
+}
+
+// The VLBA states the rate of complex samples. With NICT's version, writers differ on whether real ones count twice.
+std::uint64_t VdifExtension::sample_rate() const {
+  return version() == kNict && format_.parts == 1 ? 0 : stated_rate() * 2 / format_.parts;
+}
+
+std::string VdifExtension::misfit(std::uint64_t sample_rate) const {
+  const auto says = [&](const std::string& what) {
+    return fmt::format("its extended header (EDV {}) says that {}", version(), what);
+  };
+  const std::uint64_t most = stated_rate() * 2 / format_.parts;
+  const std::uint64_t least = this->sample_rate() != 0 ? most : stated_rate();
+  if (most != 0 && sample_rate != least && sample_rate != most) {
+    return says(
+        fmt::format("the sample rate is {}{} a second, not {}; change the graph's --bandwidth or --sample-rate, or if "
+                    "the header is wrong, give --ignore-extended",
+                    least == most ? "" : fmt::format("{} or ", least), most, sample_rate));
+  }
+  if (version() == kVlba && (words_[3] >> 16 & 1) == 0 && !choice_.lower_sideband)
+    return says(
+        "it is a lower sideband; give --sideband lower to turn it over, or if the header is wrong, --sideband upper");
+  if (version() == kMultiplexed && (mask_bits() == 0 || mask_bits() > std::min(64U, format_.channels)))
+    return says(fmt::format("{} bits tell which of {} channels are valid, which makes no sense", mask_bits(),
+                            format_.channels));
+  if (version() == kMark5b) return says("its samples are coded as Mark 5B's, which cannot be read");
+  return {};
+}
+
+// A bit stands for a run of channels. Those that no bit covers only pad their number to a power of two.
+bool VdifExtension::marks_invalid() const {
+  if (version() != kMultiplexed || mask_bits() == 0 || mask_bits() > std::min(64U, format_.channels)) return false;
+  const std::uint32_t bit = choice_.channel / (format_.channels / std::bit_ceil(mask_bits()));
+  return choice_.channel < format_.channels && (bit >= mask_bits() || (words_[2 + bit / 32] >> bit % 32 & 1) == 0);
+}
+
+std::string VdifExtension::advice() const {
+  if (version() <= kMultiplexed) return {};
+  return fmt::format("the extended header (EDV {}) is of an unknown version, and is not read", version());
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,28 @@
+// The last four words of a full VDIF header. Their meaning depends on its extended data version, or EDV.
+#pragma once
+
+#include "radio/vdif/vdif_decoder.hpp"
+
+namespace tidelock::radio {
+
+class VdifExtension {
+ public:
+  VdifExtension(const VdifFormat& format, ByteView frame, const VdifChoice& choice);
+
+  std::uint64_t sample_rate() const;  // 0 unless it leaves no doubt.
+  // How it contradicts what the samples are being taken for, or nothing.
+  std::string misfit(std::uint64_t sample_rate) const;
+  bool marks_invalid() const;  // The chosen channel.
+  std::string advice() const;
+
+ private:
+  std::uint32_t version() const { return words_[0] >> 24; }
+  std::uint64_t stated_rate() const;
+  std::uint32_t mask_bits() const { return words_[0] >> 16 & 0xFF; }
+
+  const VdifFormat& format_;
+  const VdifChoice& choice_;
+  std::array<std::uint32_t, 4> words_ = {};
+};
+
+}  // namespace tidelock::radio
