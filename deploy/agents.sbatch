@@ -1,6 +1,7 @@
 #!/bin/bash
 #SBATCH --job-name=tidelock
 #SBATCH --exclusive
+#SBATCH --mem=0
 #SBATCH --no-kill
 #
 # One agent on each node of a Slurm allocation, until the job ends. The arguments go to every agent:

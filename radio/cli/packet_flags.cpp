@@ -133,9 +133,8 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
       .patience = from_seconds(patience_s),
       .hold = from_seconds(hold_s),
       .max_gap = std::chrono::seconds(stream.max_gap_s)};
-  const auto only = sender.empty() ? std::nullopt : std::optional(ip_address_of(sender));
   return std::make_unique<radio::Receiver>(
-      radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port, station}, std::move(depacketiser));
+      radio::ReceiverOptions{round_bytes, from, sequence, declaration(), pcap.empty()}, std::move(depacketiser));
 }
 
 }  // namespace tidelock::cli

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "core/checksum.hpp"
@@ -91,6 +92,14 @@ std::string describe(Count count) {
   if (count.min == count.max) return fmt::format("exactly {}", count.min);
   if (count.max == SIZE_MAX) return fmt::format("at least {}", count.min);
   return fmt::format("{} to {}", count.min, count.max);
+}
+
+// Every machine can hear a multicast group, so such a source has a standby by default. The loss of a head's machine
+// then flags no samples, against up to 0.55 s of them. For any other it is off, since a second may not get the same
+// stream; turn it on if it does. See journal/observatory/sources.md.
+bool joins_a_group(const std::string& command) {
+  static const std::regex kGroup(R"(--listen[=\s\\'"]{1,80}((22[4-9]|23\d)\.|\[ff[\da-f]{2}:))", std::regex::icase);
+  return std::regex_search(command, kGroup);
 }
 
 class GraphReader {
@@ -213,10 +222,8 @@ class GraphReader {
       section.fail("source", fmt::format("'{}' is no input node, so it has no source", node.name), "remove it");
     if (node.is_attended())
       section.fail("source", fmt::format("'{}' is attended, and that is its source", node.name), "remove one of them");
-    // With `standby`, the loss of a head's machine flagged no samples, against up to 0.55 s of them. Off, since the
-    // source runs twice, and both must get the same stream. Turn it on for multicast packets. See
-    // journal/observatory/sources.md.
-    const Source source{section.text("source"), std::get<bool>(section.value({"standby", Kind::boolean, false}))};
+    const std::string command = section.text("source");
+    const Source source{command, std::get<bool>(section.value({"standby", Kind::boolean, joins_a_group(command)}))};
     if (source.command.find_first_not_of(" \t\n") == std::string::npos)
       section.fail("source", "the source is empty", "give a command, or remove it");
     graph_.sources[static_cast<LogId>(graph_.feeds.size() - 1)] = source;
