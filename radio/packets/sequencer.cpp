@@ -25,6 +25,12 @@ Sequencer::Sequencer(const SequencerOptions& options, bool is_live, Backlog& bac
   if (!is_live) fix_ = {first_, heard_at_};
 }
 
+void Sequencer::Queue::put(Waiting packet) {
+  bytes += packet.samples.size;
+  const Position position = packet.samples.position;
+  packets.emplace(position, std::move(packet));
+}
+
 Sequencer::Waiting Sequencer::Queue::take(Packets::iterator packet) {
   bytes -= packet->second.samples.size;
   return std::move(packets.extract(packet).mapped());
@@ -161,23 +167,17 @@ bool Sequencer::is_repeat(const Samples& samples) const {
   });
 }
 
-void Sequencer::put(Queue& queue, Waiting packet) {
-  const Position position = packet.samples.position;
-  if (const auto twin = queue.packets.find(position); twin != queue.packets.end()) {
+void Sequencer::admit(Waiting packet) {
+  const Time arrival = packet.arrival;
+  newest_ = packet.samples.position;
+  if (const auto twin = waiting_.packets.find(newest_); twin != waiting_.packets.end()) {
     ++tally_.stale;
     Buffer& first = twin->second.samples.values;
     if (packet.samples.values.empty() || first == packet.samples.values) return;
     if (!first.empty()) return void(first = {});  // One of the two has a wrong stamp.
-    queue.take(twin);
+    waiting_.take(twin);
   }
-  queue.bytes += packet.samples.size;
-  queue.packets.emplace(position, std::move(packet));
-}
-
-void Sequencer::admit(Waiting packet) {
-  const Time arrival = packet.arrival;
-  newest_ = packet.samples.position;
-  put(waiting_, std::move(packet));
+  waiting_.put(std::move(packet));
   settle(arrival);
 }
 
@@ -205,7 +205,7 @@ bool Sequencer::settle_first(Time now) {
     if (seconds_ahead(samples, arrival) > kJitterSeconds) {
       if (is_live_ && !is_within_max_gap(first->second)) return drop(waiting_, first, why_early(samples)), true;
       if (jumped_.packets.empty()) gone_on_bytes_ = 0;
-      return put(jumped_, waiting_.take(first)), true;
+      return jumped_.put(waiting_.take(first)), true;
     }
     if (!is_on_time(samples, arrival) && seconds_ahead(samples, now) > 0) return false;
     if (is_far(samples) && !is_witnessed(waiting_)) {

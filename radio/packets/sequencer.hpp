@@ -64,7 +64,8 @@ class Sequencer {
     Time time{};
   };
   struct Queue {
-    using Packets = std::map<Position, Waiting>;
+    using Packets = std::multimap<Position, Waiting>;
+    void put(Waiting packet);
     Waiting take(Packets::iterator packet);
 
     Packets packets;
@@ -86,7 +87,6 @@ class Sequencer {
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
   bool is_repeat(const Samples& samples) const;
-  void put(Queue& queue, Waiting packet);
   void admit(Waiting packet);
   void settle(Time now);
   bool settle_first(Time now);
@@ -106,7 +106,7 @@ class Sequencer {
   bool has_repeats_ = false;
   std::optional<std::array<Position, 2>> repeated_;
   std::uint64_t later_ = 0;  // Packets that end after `first_`.
-  Queue waiting_;
+  Queue waiting_;            // One at most for each position.
   Queue jumped_;
   std::size_t gone_on_bytes_ = 0;  // By the stream as it was, while those have been kept aside.
   std::optional<Fix> fix_;

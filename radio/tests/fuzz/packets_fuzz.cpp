@@ -1,5 +1,5 @@
 // No packets, in any order and at any times, crash a receiver, fill its memory, or move its feed faster than time
-// passes.
+// passes, but for a jump that lasts.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "radio/packets/link_layer.hpp"
@@ -25,7 +25,7 @@ std::vector<std::byte> draw_packet(FuzzedDataProvider& draw, bool spead) {
   VdifHeader first = VdifHeader::at(kStart);
   first.format.parts = 1;
   const Buffer sound =
-      spead ? make_meerkat_packet({}, position, values) : make_vdif_packet(first, kSecondBytes, position, values);
+      spead ? make_meerkat_packet({}, 0, position, values) : make_vdif_packet(first, kSecondBytes, position, values);
   std::vector<std::byte> packet(sound.view().begin(), sound.view().end());
   for (int changes = byte() % 4; changes > 0; --changes) packet[byte() % packet.size()] = std::byte{byte()};
   return packet;
@@ -46,7 +46,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const SequencerOptions sequence{
       .bytes_per_s = kSecondBytes, .end = draw.ConsumeBool() ? kFar : 4800, .hold = 4s, .max_gap = 2s};
   Round next = draw.ConsumeIntegralInRange(0, 3);
-  Receiver receiver({kRoundBytes, next, sequence}, draw_format(draw, spead));
+  Receiver receiver({kRoundBytes, next, sequence, {.senders = {IpAddress()}}}, draw_format(draw, spead));
   Backlog& backlog = receiver.backlog();
   Time now{};
   double most_bytes = 3 * kSecondBytes;
@@ -58,8 +58,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const LinkLayer layer : {LinkLayer::ethernet, LinkLayer::cooked, LinkLayer::cooked_2, LinkLayer::none}) {
       if (const auto inner = datagram_in(layer, packet, receiver.tally())) receiver.take({inner->payload, now});
     }
-    // A byte of a packet is at most 8 of the feed, and a packet may overtake 64 others.
-    most_bytes += 1.01 * kSecondBytes * to_seconds(pause) + 65 * 8 * packet.size();
+    // A byte of a packet is at most 8 of the feed, and a packet may overtake 64 others. A jump takes four at least.
+    most_bytes += 1.01 * kSecondBytes * to_seconds(pause) + 65 * 8 * packet.size() +
+                  kSecondBytes * to_seconds(sequence.max_gap) / 4;
     TL_ASSERT(backlog.end() <= std::min<double>(most_bytes, sequence.end));
     TL_ASSERT(backlog.bytes() <= sequence.hold_bytes() + 8 * 256);
     if (pause % 30ms != 0ms) continue;

@@ -21,15 +21,22 @@ std::vector<int> values_in(const Buffer& bytes, std::size_t step = 1) {
   return values;
 }
 
+IpAddress host(std::uint8_t last) {
+  return IpAddress::of(std::array{std::byte{10}, std::byte{}, std::byte{}, std::byte{last}});
+}
+
+auto refusal(const std::string& text) { return testing::ThrowsMessage<BadInput>(testing::HasSubstr(text)); }
+
 // A packet is a round, and there is one each millisecond. Packet `n` holds the value n % 100.
 struct Packets : testing::Test {
   static constexpr Position kBytes = 256;
 
-  void start(Round from = 0, Duration hold = 10s) {
+  void start(Round from = 0, const Declaration& stream = {.station = 0}, bool live = true) {
     const VdifOptions vdif{.sample_rate = 1000 * kBytes, .start = k2020};
-    const SequencerOptions sequence{.bytes_per_s = 1000 * kBytes, .hold = hold};
-    receiver.emplace(ReceiverOptions{kBytes, first = from, sequence}, std::make_unique<VdifDepacketiser>(vdif));
-    wait(0ms);
+    const SequencerOptions sequence{.bytes_per_s = 1000 * kBytes};
+    receiver.emplace(ReceiverOptions{kBytes, first = from, sequence, stream, live},
+                     std::make_unique<VdifDepacketiser>(vdif));
+    if (live) wait(0ms);
   }
   void SetUp() override { start(); }
 
@@ -38,12 +45,16 @@ struct Packets : testing::Test {
     header.format.parts = 1;
     header.format.station = station;
     const std::vector values(kBytes, static_cast<std::byte>(value.value_or(number % 100)));
-    receiver->take({make_vdif_packet(header, 1000 * kBytes, number * kBytes, values).view(), now});
+    receiver->take({make_vdif_packet(header, 1000 * kBytes, number * kBytes, values).view(), now, sender, address});
   }
   void stream(Position from, Position to) {
     for (Position number = from; number < to; ++number) wait(1ms), send(number);
   }
   void wait(Duration time) { receiver->sequencer().advance(now += time); }
+  void start_capture(const Declaration& stream = {}) { start(0, stream, false); }
+  void capture(Position from, Position to) {
+    for (Position number = from; number < to; ++number) send(number);
+  }
 
   std::vector<int> rounds() { return values_in(receiver->backlog().frames(first, ready() - first), kBytes); }
   Round ready() { return receiver->backlog().ready(); }
@@ -61,6 +72,8 @@ struct Packets : testing::Test {
 
   Round first = 0;
   Time now = 1h;
+  IpAddress sender = host(1);
+  UdpAddress address = {host(100), 7148};
   std::optional<Receiver> receiver;
 };
 
@@ -139,11 +152,12 @@ TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
   EXPECT_EQ(tally().before, 5);
 }
 
-TEST_F(Packets, OfTwoStationsNeitherIsChosenByBeingFirstInTheNextRound) {
+TEST_F(Packets, OfTwoStationsTheDeclaredIsTakenThoughTheOtherIsFirstInTheNextRound) {
   for (const Position from : {0, 100}) {
     start(100);
     for (Position number = from; number < 3000; ++number) wait(1ms), send(number, 111, 7), send(number);
-    EXPECT_EQ(ready(), 100) << from;
+    EXPECT_EQ(ready(), 3000) << from;
+    EXPECT_THAT(flagged(), ElementsAre());
   }
 }
 
@@ -165,7 +179,8 @@ TEST_F(Packets, NorIfItCameWhileTheFirstPacketsWereWaiting) {
   EXPECT_THAT(rounds(), ElementsAre(kFlag, 1, kFlag, 3));
 }
 
-TEST_F(Packets, StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast) {
+TEST_F(Packets, StampsThatHaveJumpedAheadOfUtcAreNotBelievedHoweverLongTheyLast) {
+  receiver->sequencer().set_origin(now);
   stream(0, 100);
   for (Position number = 100; number < 1'000'000; ++number) wait(1ms), send(number + 500, 111);
   stream(1'000'000, 1'000'600);
@@ -194,6 +209,7 @@ TEST_F(Packets, NorAreStampsThatHaveComeToAgreeWithUtc) {
 }
 
 TEST_F(Packets, NorIsAGapInACaptureWhoseTimesAreAllTheSame) {
+  start_capture();
   for (Position number = 0; number < 3000; ++number) number < 1000 || number >= 2000 ? send(number) : void();
   receiver->sequencer().finish();
   EXPECT_EQ(ready(), 3000);
@@ -242,11 +258,12 @@ TEST_F(Packets, GapsAreMendedFromAnotherReceiverByteByByteUnlessItHearsAnotherSt
   EXPECT_EQ(backlog.flagged({11, 1000}).to_string(), "11");
 }
 
-TEST_F(Packets, OfTwoStationsThatAreBothSendingAlreadyNeitherIsChosenByChance) {
+TEST_F(Packets, OfTwoStationsThatAreBothSendingAlreadyOnlyTheDeclaredIsTaken) {
   start(10);
   for (Position number = 100; number < 2000; ++number) wait(1ms), send(number, 111, 7), send(number);
   for (Position number = 2000; number < 5000; ++number) wait(1ms), send(number, 111, 7);
-  EXPECT_EQ(tally().taken, 0);
+  EXPECT_EQ(tally().taken, 1900);
+  EXPECT_EQ(flagged().size(), 90);
   EXPECT_THAT(tally().complaint, testing::HasSubstr("--station"));
 }
 
@@ -266,7 +283,7 @@ TEST_F(Packets, TheWallClockSaysHowOftenStampsHaveWrappedInAnOutage) {
   receiver->sequencer().expect(0, now - 2700s);
   for (Position number = 2'700'000; number < 2'700'010; ++number) {
     const Buffer values = Buffer::copy_of(std::array<std::byte, kBytes>{});
-    receiver->sequencer().add({(number - 3 * kWrap) * kBytes, {.size = kBytes}, values, kWrap * kBytes}, now += 1ms);
+    receiver->sequencer().add({(number - 3 * kWrap) * kBytes, kBytes, values, {}, 0, kWrap * kBytes}, now += 1ms);
   }
   wait(1s);
   EXPECT_EQ(ready(), 2'700'010);
@@ -300,6 +317,92 @@ TEST_F(Packets, UnderRandomLossDelayAndRepeatsJustTheLostAreFlagged) {
   EXPECT_EQ(ready(), 9000);
   EXPECT_EQ(flagged(), lost);
   EXPECT_EQ(tally().missing, lost.size());
+}
+
+TEST_F(Packets, AJumpThatLastsIsBelievedAndNoneOfItIsLost) {
+  stream(0, 100), stream(2100, 6000);
+  EXPECT_EQ(ready(), 100);
+  stream(6000, 8000);
+  EXPECT_EQ(flagged().size(), 2000);
+  EXPECT_EQ(tally(), (Tally{.taken = 6000, .missing = 2000}));
+}
+
+TEST_F(Packets, SoIsOneAfterWhichTheStreamEndsOnceTheClockHasGotThere) {
+  stream(0, 100), stream(20'000, 20'100), wait(19s);
+  EXPECT_EQ(ready(), 100);
+  wait(2s);
+  EXPECT_EQ(tally(), (Tally{.taken = 200, .missing = 19'900}));
+}
+
+TEST_F(Packets, AJumpFromWhichTheStreamComesBackCostsOnlyItsOwnPackets) {
+  stream(0, 100);
+  for (Position number = 100; number < 3100; ++number) wait(1ms), send(number + 2000, 111);
+  stream(3100, 9000);
+  EXPECT_EQ(flagged().size(), 3000);
+  EXPECT_EQ(tally().early, 3000);
+}
+
+TEST_F(Packets, AStationMayBeHeardByTwoPathsButNotWithOtherSamples) {
+  const auto both = [&](Position from, Position to, std::optional<int> other) {
+    for (Position number = from; number < to; ++number)
+      wait(1ms), sender = host(1), send(number), sender = host(2), send(number, other);
+  };
+  both(0, 100, {}), stream(100, 200);
+  EXPECT_EQ(tally().taken, 200);
+  both(200, 1000, 111);
+  EXPECT_LE(tally().taken, 204);
+  EXPECT_THAT(tally().complaint, testing::HasSubstr("--sender"));
+  stream(1000, 1200);
+  EXPECT_EQ(ready(), 1200);
+  EXPECT_LT(flagged().size(), 900);
+}
+
+TEST_F(Packets, OtherSendersAndAddressesThanTheDeclaredAreCounted) {
+  start(0, {.senders = {host(1), host(2)}, .addresses = {{host(100), 7148}, {host(101), 7148}}});
+  sender = host(3), send(0, 111), sender = host(2), send(0);
+  address.port = 7149, send(1, 111), address = {host(102), 7148}, send(1, 111), address.host = host(101), send(1);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1));
+  EXPECT_EQ(tally(), (Tally{.taken = 2, .foreign = 3, .complaint = "it is sent --to 10.0.0.102:7148"}));
+}
+
+TEST_F(Packets, ACaptureIsRefusedAtASecondStreamThatItsDeclarationLeavesOpen) {
+  start_capture(), send(0);
+  EXPECT_THAT([&] { send(1, 111, 7); }, refusal("--station 7 --sender 10.0.0.1 --to 10.0.0.100:7148 (1 packet)"));
+  start_capture(), send(0), sender = host(2);
+  EXPECT_THAT([&] { send(1); }, refusal("--sender 10.0.0.2"));
+  start_capture({.station = 0}), send(0), sender = host(3), send(1), address.port = 7149;
+  EXPECT_THAT([&] { send(2); }, refusal("10.0.0.100:7149"));
+  EXPECT_EQ(ready(), 2);
+}
+
+TEST_F(Packets, WhateverItsTimesACaptureLosesOnlyWhatItLacksAmidOutagesStraysAndDisorder) {
+  for (std::uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    start_capture();
+    std::size_t sent = 0;
+    Position next = 0;
+    while (next < 30'000) {
+      if (random() % 8 == 0) next += random() % (random() % 4 == 0 ? 3000 : 100);
+      std::vector<Position> numbers(8 + random() % 20);
+      for (Position& number : numbers) number = next++;
+      std::ranges::shuffle(numbers, random);
+      now = Time(random() % 100 * 1s);
+      for (const Position number : numbers) send(number), ++sent;
+      if (random() % 8 == 0) send(numbers.front());
+      if (random() % 64 == 0) send(next + 1000 + random() % 100'000, 111);
+    }
+    receiver->sequencer().finish();
+    EXPECT_EQ(ready(), next) << seed;
+    EXPECT_EQ(flagged().size(), next - sent) << seed;
+  }
+}
+
+TEST_F(Packets, ACaptureThatGoesOnBeyondTheLongestGapIsRefusedUnlessItWasSilentForThatLong) {
+  start_capture(), capture(0, 100), capture(70'000, 70'100);
+  EXPECT_THAT([&] { receiver->sequencer().finish(); }, refusal("raise --max-gap"));
+  EXPECT_EQ(ready(), 100);
+  start_capture(), capture(0, 100), now += 70s, capture(70'000, 70'100), receiver->sequencer().finish();
+  EXPECT_EQ(tally(), (Tally{.taken = 200, .missing = 69'900}));
 }
 
 struct Spead : testing::Test {
@@ -392,7 +495,7 @@ TEST(CapturedPackets, TheDatagramIsFoundUnderEachKindOfHeader) {
     const Buffer packet(bytes);
     const Datagram datagram = datagram_in(layer, packet.view(), tally).value();
     EXPECT_EQ(Buffer::copy_of(datagram.payload).text(), "hi");
-    EXPECT_EQ(datagram.port, 7148);
+    EXPECT_EQ(datagram.destination.port, 7148);
     EXPECT_FALSE(datagram_in(layer, packet.view().first(bytes.size() - 13), tally));
   }
   EXPECT_EQ(tally.malformed, 5);

@@ -23,14 +23,20 @@ struct Frame {
   bool complex = false;
   std::uint32_t log_channels = 0;
   std::uint32_t epoch = 40;
+  std::array<std::uint32_t, 4> extended = {};
   std::string payload = std::string(8, static_cast<char>(128 + 10 * thread + number % 10));
 
   std::string bytes() const {
     const std::uint32_t header = legacy ? 16 : 32;
     const std::array<std::uint32_t, 8> words = {
-        std::uint32_t{invalid} << 31 | std::uint32_t{legacy} << 30 | seconds, epoch << 24 | number,
+        std::uint32_t{invalid} << 31 | std::uint32_t{legacy} << 30 | seconds,
+        epoch << 24 | number,
         log_channels << 24 | (header + static_cast<std::uint32_t>(payload.size())) / 8,
-        std::uint32_t{complex} << 31 | (bits - 1) << 26 | thread << 16};
+        std::uint32_t{complex} << 31 | (bits - 1) << 26 | thread << 16,
+        extended[0],
+        extended[1],
+        extended[2],
+        extended[3]};
     return std::string(reinterpret_cast<const char*>(words.data()), header) + payload;
   }
 };
@@ -185,6 +191,100 @@ TEST(Vdif, DamageIsReportedWithItsByteOffset) {
         convert(stream({{0}, {1}}).substr(0, 75), {.sample_rate = 32});
       },
       refusal("offset 40: it is cut short"));
+}
+
+// Ten frames a second, each a round, whose values count from 0 to 9.
+Frame counted(std::uint32_t index) {
+  return {.number = index % 10, .seconds = index / 10, .payload = std::string(64, static_cast<char>(128 + index % 10))};
+}
+
+std::string fill(std::size_t bytes) {
+  std::string pattern;
+  while (pattern.size() < bytes) pattern += "\x44\x33\x22\x11";
+  return pattern;
+}
+
+TEST(Vdif, ARecordingGoesOnPastABadFrameWhereverThatIs) {
+  std::mt19937 random;
+  for (const std::uint32_t bad : {0, 1, 2, 77, 198, 199}) {
+    const std::string sound = counted(bad).bytes();
+    std::string noise(1001, 0);
+    std::ranges::generate(noise, std::ref(random));
+    Frame late = counted(bad);
+    Frame odd = counted(bad);
+    late.seconds += 1 << 20;
+    odd.bits = 5;
+    for (const std::string& damaged :
+         {fill(96), sound.substr(0, 32) + fill(64), sound.substr(0, 61), sound.substr(0, 20), sound.substr(41),
+          std::string(96, 0), noise, late.bytes(), odd.bytes()}) {
+      std::string bytes;
+      Values expected;
+      for (std::uint32_t index = 0; index < 200; ++index) {
+        bytes += index == bad ? damaged : counted(index).bytes();
+        expected.insert(expected.end(), 64, index == bad ? kFlag : static_cast<int>(index % 10));
+      }
+      const VdifOptions options{.sample_rate = 640, .start = k2020, .round_bytes = 64, .until = 200};
+      SCOPED_TRACE(testing::Message() << "frame " << bad << " is " << testing::PrintToString(damaged));
+      for (const std::size_t piece : {7, 100'000})
+        EXPECT_NO_THROW(EXPECT_TRUE(convert(bytes, options, piece) == expected));
+    }
+  }
+}
+
+TEST(Vdif, ButNotPastAChangeThatLastsOrARateThatIsTooLow) {
+  for (const std::uint32_t from : {100, 195}) {
+    std::vector<Frame> later;
+    std::vector<Frame> other;
+    for (std::uint32_t index = 0; index < 200; ++index) {
+      later.emplace_back(counted(index)).seconds += index < from ? 0 : 1000;
+      other.emplace_back(counted(index)).complex = index >= from;
+    }
+    const std::string offset = "offset " + std::to_string(96 * from);
+    EXPECT_THAT([&] { convert(stream(later), {.sample_rate = 640}); }, refusal(offset + ": its time"));
+    EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 640}); }, refusal(offset + ": its length, station"));
+    EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 576}); }, refusal("it is frame 9"));
+  }
+}
+
+TEST(Vdif, SamplesOfSixteenBitsAreRefusedAsWhatTheyAre) {
+  EXPECT_THAT(
+      [] {
+        rounds({{.bits = 16}, {.number = 1, .bits = 16}});
+      },
+      refusal("the VDIF frame at byte offset 0: samples have 16 bits"));
+}
+
+TEST(Vdif, TheRateInAnExtendedHeaderIsTakenOrMustBeTheOneGiven) {
+  const auto in = [](std::uint32_t version, std::uint32_t rate, bool complex, const VdifOptions& options) {
+    const Frame first{.complex = complex, .extended = {version << 24 | rate, 0xACABFEED, 0, 1 << 16}};
+    Frame second = first;
+    second.seconds = 1;
+    return convert(stream({first, second}), options).size();
+  };
+  EXPECT_EQ(in(3, 4, false, {.round_bytes = 8}), 8008);
+  EXPECT_EQ(in(3, 1 << 23 | 1, true, {.sample_rate = 1'000'000, .round_bytes = 8}), 2'000'008);
+  EXPECT_EQ(in(1, 4, false, {.sample_rate = 4000, .round_bytes = 8}), 4008);
+  EXPECT_EQ(in(3, 4, false, {.choice = {.ignore_extended = true}, .sample_rate = 16, .round_bytes = 8}), 24);
+  EXPECT_THAT([&] { in(3, 4, false, {.sample_rate = 4000}); }, refusal("sample rate is 8000 a second, not 4000"));
+  EXPECT_THAT([&] { in(1, 4, true, {.sample_rate = 8000}); }, refusal("sample rate is 4000 a second, not 8000"));
+  EXPECT_THAT([&] { in(1, 4, false, {}); }, refusal("give --sample-rate"));
+}
+
+TEST(Vdif, ALowerSidebandIsRefusedUntilItIsTurnedOver) {
+  const Frame lower{.extended = {3 << 24, 0xACABFEED}};
+  EXPECT_THAT([&] { decoded(lower); }, refusal("lower sideband"));
+  EXPECT_THAT(decoded(lower, {{.lower_sideband = true}}), ElementsAre(-98, -52, -127, -127));
+  EXPECT_THAT(decoded(lower, {{.lower_sideband = false}}), ElementsAre(-98, 52, -127, 127));
+}
+
+TEST(Vdif, AChannelThatAMultiplexedFrameLacksIsFlagged) {
+  const Frame muxed{.bits = 2, .log_channels = 2, .extended = {4 << 24 | 2 << 16, 0xACABFEED, 1}};
+  EXPECT_THAT(decoded(muxed, {.choice = {.channel = 1}, .start = k2020}), ElementsAre(24, -8, -24, 24));
+  EXPECT_THAT(decoded(muxed, {.choice = {.channel = 2}, .start = k2020}), testing::Each(kFlag));
+}
+
+TEST(Vdif, Mark5BInsideVdifIsRefused) {
+  EXPECT_THAT([] { decoded({.bits = 2, .extended = {0xABADDEED}}); }, refusal("coded as Mark 5B's"));
 }
 
 TEST(Vdif, TheWrongKindOfSampleIsRefused) {

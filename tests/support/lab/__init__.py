@@ -18,7 +18,7 @@ import threading
 import time
 from pathlib import Path
 
-from .correlator import EPOCH, FLAG, SECONDS, START, design, feed_status, integrations, ok, vdif
+from .correlator import EPOCH, FLAG, SECONDS, START, design, feed_status, integrations, log_capture, ok, vdif
 from .digitiser import (Digitiser, FLAGGED, FRAME, PER_SECOND, RECEIVE, alive, cluster_with_ports, dish, flagged_rounds,
                         frame, steady, write_graph)
 from .etcd import ctl, empty_etcd, etcdctl, try_ctl
@@ -34,4 +34,4 @@ __all__ = ["atexit", "contextlib", "json", "os", "random", "re", "shutil", "sign
            "etcdctl", "try_ctl", "HERE", "THERE", "agent_at", "island", "sh", "F", "GRAPH", "Lab", "T", "bytes_in",
            "need", "port", "tl", "until", "copy", "feed", "flip", "log_files", "need_undisturbed", "power_off",
            "preload", "run_names", "runs", "said", "status", "CONTROL", "LOG", "Middle", "PLUGIN_GRAPH", "crc",
-           "exactly", "framed", "pack", "plugin", "split", "unpack"]
+           "exactly", "framed", "pack", "plugin", "split", "unpack", "log_capture"]

@@ -28,7 +28,7 @@ class Many(Digitiser):
             s.sent += 1; time.sleep(max(0, began + s.sent / PER_SECOND - time.time()))
 
 with Lab() as c:
-    cluster_with_ports(c, 3); write_graph(c, RECEIVE.replace("127.0.0.1", "0.0.0.0"))
+    cluster_with_ports(c, 3); write_graph(c, RECEIVE.replace("127.0.0.1", "0.0.0.0") + " --sender 127.0.0.1 --to 127.0.0.1:$PORT")
     need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit"); need(until(lambda: dish(c).get("source_pid")), "no source")
     digitiser = Many(c); need(until(lambda: dish(c).get("acked", 0) > 2500, 60), "nothing is logged")
     digitiser.other = True; both = digitiser.sent + 3 * PER_SECOND; need(until(lambda: dish(c).get("acked", 0) > both), "the feed stands")

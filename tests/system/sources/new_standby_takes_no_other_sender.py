@@ -21,7 +21,7 @@ class Two(Digitiser):
             s.sent += 1; time.sleep(max(0, began + s.sent / PER_SECOND - time.time()))
 
 with Lab() as c:
-    cluster_with_ports(c, 4); write_graph(c, RECEIVE, standby=True)
+    cluster_with_ports(c, 4); write_graph(c, RECEIVE + " --sender 127.0.0.1" + ",127.0.0.9" * ("twin" in sys.argv), standby=True)
     need(c("submit", c.graph, "--machines", 4).returncode == 0, "submit"); need(until(lambda: dish(c).get("source_pid")), "no source")
     digitiser = Two(c); need(steady(c), "no standby"); time.sleep(5); need(before := steady(c), "no standby"); standby = before["standby"]
     digitiser.other = True; both = digitiser.sent + PER_SECOND; need(until(lambda: dish(c).get("acked", 0) > both), "the feed stands")

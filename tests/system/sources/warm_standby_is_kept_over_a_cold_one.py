@@ -17,7 +17,7 @@ def digitise(began):
         udp.sendto(struct.pack("<4I16x", r // RATE, 40 << 24 | r % RATE, (32 + F) // 8, 7 << 26) + b"\x85" * F, (GROUP, 7148))
 
 with Lab() as c:
-    source = f"sleep 3; tidelock receive --listen {GROUP}:7148 --interface lo --hold 100 --patience 1 --start 2020-01-01T00:00:00 --sample-rate {RATE * F}"
+    source = f"sleep 3; tidelock receive --listen {GROUP}:7148 --station 0 --interface lo --hold 100 --patience 1 --start 2020-01-01T00:00:00 --sample-rate {RATE * F}"
     c.graph.write_text(GRAPH.replace("2000", str(RATE)).replace('stage = "input"', f'stage = "input"\nmachine = "m0"\nsource = "{source}"\nstandby = true'))
     c.cluster(4); need(c("submit", c.graph, "--machines", 4).returncode == 0, "submit")
     threading.Thread(target=digitise, args=[time.time()], daemon=True).start()

@@ -16,7 +16,7 @@ PER_SECOND, SIZE, DIES, RETURNS, ENDS = 500, 256, 2000, 9000, 21000
 lag = int(float(os.environ.get("LAG", 5)) * PER_SECOND)
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 3, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--flag-silent", 8); c.run()
-    for i in range(3): c.start(f"ant{i}", [T, "receive", *c.at, f"ant{i}", "--listen", f"127.0.0.1:{7148 + i}"], stdout=sp.DEVNULL)
+    for i in range(3): c.start(f"ant{i}", [T, "receive", *c.at, f"ant{i}", "--station", 1, "--listen", f"127.0.0.1:{7148 + i}"], stdout=sp.DEVNULL)
     need(until(lambda: all("listening" in (c.root / f"ant{i}.log").read_text() for i in range(3))), "receive did not start"); began = time.time()
     for index in range(ENDS + lag):
         time.sleep(max(0, began + index / PER_SECOND - time.time()))

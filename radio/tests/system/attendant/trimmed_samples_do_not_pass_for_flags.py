@@ -16,7 +16,7 @@ retain, is_trimmed = int(os.environ.get("RETAIN", 0)), False
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 5, "--radius", 20, "--bandwidth", RATE * SIZE // 2, "--channels", 8, "--integration", 128, "--flag-silent", 2)
     c.cluster(3); ok(c("submit", c.graph, "--machines", 3, "--fixed-heads", "--retain", retain), "submit")
-    for i in range(5): c.start(f"r{i}", [T, "receive", *c.at, f"ant{i}", "--listen", f"127.0.0.1:{7148 + i}"])
+    for i in range(5): c.start(f"r{i}", [T, "receive", *c.at, f"ant{i}", "--station", 1, "--listen", f"127.0.0.1:{7148 + i}"])
     need(until(lambda: all("listening" in (c.root / f"r{i}.log").read_text() for i in range(5))), "receive did not start"); began = time.time()
     for n in range(END):
         time.sleep(max(0, began + n / RATE - time.time()))

@@ -9,7 +9,6 @@ Cause: the stream is 0.55 s ahead of where it was, which Sequencer::has_jumped t
 no origin for a capture, though that has the UTC of each packet's arrival. Nor does report_end make anything of a capture that was mostly left out."""
 # Bug: 786
 # Cases: until
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

@@ -7,7 +7,6 @@ With CONTROL=whole there is one run, which keeps to group 1. With CONTROL=early 
 
 Cause: note_passed_stream and `was_another` (radio/packets/sequencer.cpp) go by anywhere(signature), which leaves out the address and the port."""
 # Bug: 998
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -25,7 +24,7 @@ with Lab() as c:
     (path := c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(each for _, each in sorted(records)))
     command = ["receive", "dish", "--pcap", path, "--start", START, "--sample-rate", RATE * F // 2]; c.run()
     def logged(): return ok(c("read", "--feed", "dish"), "read")[::F]
-    if CONTROL != "whole": ok(c(*command, "--until", 1000), "receive"); need(logged() == b"\1" * 1000, "the first run")
-    done = c(*command); log = logged()
+    if CONTROL != "whole": ok(log_capture(c, "--to 239.10.0.1:7148", *command, "--until", 1000), "receive"); need(logged() == b"\1" * 1000, "the first run")
+    done = log_capture(c, "--to 239.10.0.1:7148", *command); log = logged()
     print(f"receive exits {done.returncode}; the feed has {log.count(1)} rounds of group 1 and {log.count(2)} of group 2")
-    sys.exit(int(2 in log))
+    sys.exit(int(log != b"\1" * 2000))

@@ -34,18 +34,19 @@ with Lab() as c:
     if "live" in sys.argv:
         at = port(); said = lambda: (c.root / "receiver.log").read_text()
         receiver = c.start("receiver", [T, "receive", *c.at, "dish", "--listen", f"127.0.0.1:{at}", *OPTIONS])
-        need(until(lambda: "listening" in said()), "the receiver did not start")
+        need(until(lambda: f":{at:04X} " in Path("/proc/net/udp").read_text()), "the receiver did not start")
         out, began, first = socket.socket(type=socket.SOCK_DGRAM), time.time(), RATE if CONTROL else -2 * RATE
         for n in range(first, first + 5 * RATE):
             for stream in (2, 1): out.sendto(packet(n, stream), ("127.0.0.1", at))
             time.sleep(max(0, began + (n - first) / RATE - time.time()))
-        receiver.terminate(); receiver.wait(60); logged = streams(c)
+        receiver.wait(60); logged = streams(c)
         print(f"{len(logged)} rounds of stations {set(logged)} are logged; {said().splitlines()[-1]}")
-        sys.exit(int(bool(logged)))
+        sys.exit(int(bool(logged) or receiver.returncode != 2 or not all(f"--station {n} --sender 127.0.0.1" in said() for n in (1, 2))))
     # Which of the two comes first varies.
     night = capture(c.root / "night.pcap", [(n / RATE, 7148 + stream * ("ports" in sys.argv), packet(n, stream))
                                            for n in range(TOTAL) for stream in ((1, 2) if n % 3 == 0 else (2, 1))])
-    codes = [c("receive", "dish", "--pcap", night, *OPTIONS, "--until", end).returncode for end in ([TOTAL] if CONTROL else [CUT, TOTAL])]
+    stream = "--to 239.10.0.1:7149" if "ports" in sys.argv else "--station 1"
+    codes = [log_capture(c, stream, "receive", "dish", "--pcap", night, *OPTIONS, "--until", end).returncode for end in ([TOTAL] if CONTROL else [CUT, TOTAL])]
     logged = streams(c)
     print(f"receive exits {codes}; the feed has {logged.count(1)} rounds of one stream and {logged.count(2)} of the other")
-    sys.exit(int(len(set(logged)) > 1))
+    sys.exit(int(logged != [1] * TOTAL))

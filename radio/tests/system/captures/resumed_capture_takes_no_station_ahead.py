@@ -27,6 +27,6 @@ with Lab() as c:
     if "again" in sys.argv: packets, first = [packet(n) for n in range(1000)] + [packet(n, 2, .001) for n in range(300, 1000 if CONTROL else 1100)], []
     else: packets, first = [packet(n, 1, 0 if CONTROL else .1) for n in range(3000)] + [packet(n, 2, .001) for n in range(300, 3000)], ["--until", 1000]
     command = ["receive", "dish", "--pcap", capture(c.root / "night.pcap", packets), *OPTIONS]; c.run()
-    ok(c(*command, *first), "receive"); done = c(*command); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    ok(log_capture(c, "--station 1", *command, *first), "receive"); done = log_capture(c, "--station 1", *command); log = ok(c("read", "--feed", "dish"), "read")[::F]
     print(f"receive exits {done.returncode}; the feed has {log.count(1)} rounds of station 1 and {log.count(2)} of station 2")
-    sys.exit(int(2 in log))
+    sys.exit(int(log != b"\1" * (1000 if "again" in sys.argv else 3000)))

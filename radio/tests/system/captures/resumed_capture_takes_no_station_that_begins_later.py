@@ -30,7 +30,7 @@ with Lab() as c:
     else: packets, first = [packet(n, 1, .1) for n in range(3000)] + [packet(n, 2, .001) for n in range(900 if CONTROL else 1000, 3000)], ["--until", 1000]
     command = ["receive", "dish", "--pcap", capture(c.root / "night.pcap", packets), *OPTIONS]; c.run()
     def logged(): return ok(c("read", "--feed", "dish"), "read")[::F]
-    ok(c(*command, *first), "receive"); need(logged() == b"\1" * 1000, "the first run")
-    done = c(*command); log = logged()
+    ok(log_capture(c, "--station 1", *command, *first), "receive"); need(logged() == b"\1" * 1000, "the first run")
+    done = log_capture(c, "--station 1", *command); log = logged()
     print(f"receive exits {done.returncode}; the feed has {log.count(1)} rounds of station 1 and {log.count(2)} of station 2")
-    sys.exit(int(2 in log))
+    sys.exit(int(log != b"\1" * (1000 if "again" in sys.argv else 3000)))

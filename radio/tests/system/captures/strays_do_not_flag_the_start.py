@@ -29,6 +29,6 @@ OWN, OTHER = (1000, 5000) if "outlasts" in sys.argv else (6000, 1000) if "longer
 with Lab() as c:
     c.run(); ok(c("receive", "dish", "--pcap", capture(c.root / "1.pcap", map(packet, range(1000))), *OPTIONS), "receive")
     second = [packet(1000 + n) for n in range(OWN)] + [packet(1005 + 100 * CONTROL + n, 2, .001) for n in range(OTHER)]
-    done = c("receive", "dish", "--pcap", capture(c.root / "2.pcap", second), *OPTIONS); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    done = log_capture(c, "--station 1", "receive", "dish", "--pcap", capture(c.root / "2.pcap", second), *OPTIONS); log = ok(c("read", "--feed", "dish"), "read")[::F]
     print(f"receive exits {done.returncode}; the feed has {log.count(1)} of the antenna's {1000 + OWN} rounds, {log.count(FLAG)} of flags, and {log.count(2)} of the other station")
-    sys.exit(int(2 in log or FLAG in log or done.returncode == 0 and len(log) != 1000 + OWN))
+    sys.exit(int(2 in log or FLAG in log or len(log) != 1000 + OWN))

@@ -26,7 +26,7 @@ def heap(n, value):
 TOTAL, WRONG = 20000, (1001, 4001, 7001, 10001)
 with Lab() as c:
     night = capture(c.root / "night.pcap", [(n / RATE, 7148 + n % 2 * (not CONTROL), heap(n - (n in WRONG), 1 + n % 100)) for n in range(TOTAL)]); c.run()
-    done = c("receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    done = log_capture(c, "--to 239.10.0.1:7148,239.10.0.1:7149" * (not CONTROL), "receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F); log = ok(c("read", "--feed", "dish"), "read")[::F]
     lost = TOTAL - sum(value == 1 + n % 100 for n, value in enumerate(log))
     print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {lost} of {TOTAL} heaps are not in the feed")
     sys.exit(int(lost > 2 * len(WRONG)))

@@ -14,7 +14,7 @@ PER_SECOND, SIZE = 500, 256
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128); c.run()
     at, log = ("127.0.0.1", port()), c.root / "receive.log"
-    c.start("receive", [T, "receive", *c.at, "ant0", "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
+    c.start("receive", [T, "receive", *c.at, "ant0", "--station", 1, "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
     need(until(lambda: "listening" in log.read_text()), "receive did not start"); began = time.time()
     def send(first, end, step):
         for index in range(first, end):

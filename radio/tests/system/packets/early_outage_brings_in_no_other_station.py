@@ -20,6 +20,6 @@ FIRST = 60 if "longer" in sys.argv else 40
 records = [record(n / RATE, n, 1) * (not FIRST <= n < 200) + record(n / RATE, n, 2, station=2) * (100 <= n < 190 and "alone" not in sys.argv) for n in range(TOTAL)]
 with Lab() as c:
     (c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(records)); c.run()
-    done = c("receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    done = log_capture(c, "--station 1" * ("alone" not in sys.argv), "receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")[::F]
     print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {log.count(1)} rounds are of the first stream, {log.count(2)} of another, and {log.count(FLAG)} flags")
     sys.exit(int(2 in log or log.count(1) != FIRST + TOTAL - 200))

@@ -3,7 +3,6 @@
 
 A receiver follows station 1, whose 4-bit frames of 512 channels are clean noise. Then station 9 begins to reach the same port, with a quarter of its values clipped.
 Its packets are counted as foreign, but station 1's are now logged as flags, for as long as that lasts. With CLIP=0 station 9 is clean too, and nothing is flagged.
-With OPTION="--station 1" the stream is named.
 
 Cause: VdifDepacketiser::take decodes every packet with one VdifDecoder before the sequencer judges it, and is_overloaded now remembers the last 1,024 values."""
 # Bug: 830
@@ -18,8 +17,7 @@ def packet(n, station, sigma):
     return head + b"".join(bytes([code() | code() << 4]) * WIDTH for _ in range(SAMPLES))
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     c.run(); at, log = ("127.0.0.1", port()), c.root / "receive.log"
-    c.start("receive", [T, "receive", *c.at, "dish", "--listen", "%s:%d" % at, "--start", "2020-01-01T00:00:00", "--sample-rate", PER_SECOND * SAMPLES,
-                        *os.environ.get("OPTION", "").split()], stdout=sp.DEVNULL)
+    c.start("receive", [T, "receive", *c.at, "dish", "--station", 1, "--listen", "%s:%d" % at, "--start", "2020-01-01T00:00:00", "--sample-rate", PER_SECOND * SAMPLES], stdout=sp.DEVNULL)
     need(until(lambda: "listening" in log.read_text()), "receive did not start: " + log.read_text()); began = time.time()
     for n in range(TOTAL):
         time.sleep(max(0, began + n / PER_SECOND - time.time())); wire.sendto(packet(n, 1, 2.5), at)

@@ -12,7 +12,7 @@ from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as two:
-    design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--source", "exec tidelock receive --listen 127.0.0.1:$((PORT + {input}))")
+    design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--source", "exec tidelock receive --listen 127.0.0.1:$((PORT + {input})) --station 1")
     one.bind(("127.0.0.11", 0)); two.bind(("127.0.0.12", 0)); ports = {f"m{i}": 15000 + 2 * i for i in range(3)}; both = threading.Event()
     c.cluster(0)
     for m, at in ports.items(): c.agent(m, pre=["env", f"PORT={at}"])
@@ -29,8 +29,7 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(typ
     need(until(lambda: c.saved() > 2000), "no samples"); both.set(); time.sleep(3)
     need(b"\x02" not in ok(c("read", "--feed", "ant0"), "read"), "station 2 was taken before the fault"); before = feed_status(c, "ant0")
     if os.environ.get("KILL") != "0": c.kill(before["machines"][0])
-    def asks(): return any("ant0" in each and "--station" in each for each in (c.status() or {}).get("problems", []))
-    need(until(lambda: feed_status(c, "ant0")["acked"] > before["acked"] + 4000 or asks(), 60), "the feed neither went on nor said why")
+    need(until(lambda: feed_status(c, "ant0")["acked"] > before["acked"] + 4000, 60), "the feed did not go on")
     feed = ok(c("read", "--feed", "ant0"), "read")
     print(f"the feed has {feed.count(1) // SIZE} packets of station 1, then {feed.count(2) // SIZE} of station 2; problems: {c.status()['problems']}")
     sys.exit(int(2 in feed))

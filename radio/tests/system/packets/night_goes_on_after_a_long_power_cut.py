@@ -24,7 +24,7 @@ def digitisers():
 with Lab() as c:
     c.graph.write_bytes(ok(tl("correlator", "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--flag-silent", 15, "--standby",
                               "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(start)),
-                              "--source", "tidelock receive --listen {239.10.0.1+input}:7148 --interface lo"), "correlator"))
+                              "--source", "tidelock receive --listen {239.10.0.1+input}:7148 --station 1 --interface lo"), "correlator"))
     threading.Thread(target=digitisers, daemon=True).start(); c.cluster(3); ok(c("submit", c.graph, "--machines", 3), "submit")
     need(until(lambda: c.saved() > 1500), "the night did not begin")
     for name in c.machines: c.sig(name, signal.SIGKILL)

@@ -22,7 +22,7 @@ with Lab() as c:
     c.graph.write_text(GRAPH.replace(f"frame = {F}", f"frame = {FRAME}")); c.cluster(3); c.ports = {"own": port()}
     need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit")
     start = int(time.time()) + 1; time.sleep(start - time.time()); digitiser = TrueDigitiser(c); log = c.root / "receive.log"
-    c.start("receive", [T, "receive", *c.at, "dish", "--listen", f"127.0.0.1:{c.ports['own']}", "--max-gap", 3,
+    c.start("receive", [T, "receive", *c.at, "dish", "--station", 0, "--listen", f"127.0.0.1:{c.ports['own']}", "--max-gap", 3,
                         "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(start)), "--sample-rate", PER_SECOND * FRAME >> COMPLEX])
     need(until(lambda: dish(c).get("acked", 0) > 1000), "no samples"); c.kill("receive"); time.sleep(30)
     c.start("receive"); need(until(lambda: log.read_text().count("listening") == 2), "no second receiver")

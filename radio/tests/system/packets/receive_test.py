@@ -100,6 +100,29 @@ class Unpack(Case):
             "unpack", "--format", "spead", "--pcap", file, "--wide", "--sample-rate", FIRST_SAMPLE // 256,
             "--sync-time", START, "--start", "2020-01-01T00:04:16"))
 
+    def test_it_may_be_in_seconds_since_1970(self):
+        file = self.file("dish.pcap", pcap(self.capture()))
+        for rate, sync_time in ((FIRST_SAMPLE // 256, "1577836544"), (FIRST_SAMPLE // 256, "1577836544.0"),
+                                (FIRST_SAMPLE * 2 // 345, "1577836627.5")):
+            self.assertTrue(self.samples[0].tobytes() == tidelock(
+                "unpack", "--format", "spead", "--pcap", file, "--wide", "--sample-rate", rate, "--sync-time", sync_time, "--start", START))
+
+    def test_heaps_that_are_dealt_out_to_eight_groups_are_all_taken_even_after_a_pause(self):
+        data, groups = b"".join(map(frame, range(200))), f"239.76.{os.getpid() & 255}.252+7:{20000 + os.getpid() % 10000}"
+        both = ("--format", "spead", "--frame", FRAME, "--interface", "lo", "--station", 14, *VDIF)
+        unpack = self.listen("unpack", *both, "--until", 200, "--first-sample", 0, at=groups)
+        unpack.send_signal(signal.SIGSTOP)
+        tidelock("digitise", *both, "--to", groups, input=data)
+        unpack.send_signal(signal.SIGCONT)
+        self.assertTrue(self.finish(unpack) == data)
+
+    def test_addresses_and_stations_that_make_no_sense_are_refused(self):
+        for options, message in ((("--listen", "239.1.1.1+x:7148"), r"GROUP\+7:PORT"), (("--listen", "239.1.1.1+999:7148"), "more than 256"),
+                                 (("--listen", "127.0.0.1:0", "--station", "Effelsberg"), "two letters")):
+            done = attempt("unpack", *VDIF, *options)
+            self.assertEqual(done.returncode, 2, done.stderr)
+            self.assertRegex(done.stderr, message)
+
     def test_vdif_may_have_serial_numbers_and_what_is_lost_is_flagged_and_counted(self):
         file = self.file("dish.pcap", pcap((1, bytes(8 * (number % 2)) + packet(number)) for number in (0, 3, 1, 1, 4)))
         done = attempt("unpack", "--pcap", file, "--frame", FRAME, *VDIF)
@@ -138,7 +161,7 @@ class Receive(Case):
         self.cluster.wait_until(lambda status: True)
 
     def receive(self, *options):
-        return self.listen("receive", "--dir", self.cluster.dir, "dish", "--json", *VDIF, *options)
+        return self.listen("receive", "--dir", self.cluster.dir, "dish", "--json", "--station", 0, *VDIF, *options)
 
     def stream(self, rounds, *receivers):
         for number in rounds:
@@ -222,6 +245,16 @@ class Receive(Case):
             self.assertTrue(said.endswith(b"acked 700\n"), said)
         self.assert_logged(700)
 
+    def test_through_a_pipe_too_a_capture_is_taken_only_if_it_has_one_stream(self):
+        packets = [(1, packet(number)) for number in range(700)]
+        command = ("receive", "--dir", self.cluster.dir, "dish", "--pcap", "-", *VDIF)
+        done = attempt(*command, input=pcap([*packets, (2, packet(700))]))
+        self.assertEqual(done.returncode, 2, done.stderr)
+        self.assertIn("--to 10.0.0.2:1 (700 packets); --station 0 --sender 10.0.0.1 --to 10.0.0.2:2 (1 packet)", done.stderr)
+        self.assertEqual(tidelock("read", "--dir", self.cluster.dir, "--feed", "dish"), b"")
+        tidelock(*command, input=pcap(packets))
+        self.assert_logged(700)
+
 
 class Correlator(Case):
     def test_the_graph_gives_both_ends_the_start_the_rate_and_the_kind_of_sample(self):
@@ -229,10 +262,10 @@ class Correlator(Case):
         cluster = Run(graph, self.scratch / "cluster")
         self.addCleanup(cluster.close)
         cluster.wait_until(lambda status: True)
-        receiver = self.listen("receive", "--dir", cluster.dir, "ant1", "--until", 1100)
+        receiver = self.listen("receive", "--dir", cluster.dir, "ant1", "--station", "Ef", "--until", 1100)
         for first in range(0, 1100, 100):
             frames = tidelock("sky", graph, "ant1", "--from", first, "--until", first + 100)
-            tidelock("digitise", graph, "--from", first, "--to", "%s:%d" % receiver.address, input=frames)
+            tidelock("digitise", graph, "--station", 0x4566, "--from", first, "--to", "%s:%d" % receiver.address, input=frames)
             self.send(b"", receiver)
         self.finish(receiver)
         self.assertTrue(tidelock("read", "--dir", cluster.dir, "--feed", "ant1") == tidelock("sky", graph, "ant1", "--until", 1100))

@@ -18,7 +18,7 @@ def packet(n):
     return struct.pack("<4I16x", SECONDS + n // RATE, EPOCH << 24 | n % RATE, (32 + SIZE // 2) // 8, 1 << 31 | 3 << 26) + (b"\x97" if n in clean else b"\xf0") * (SIZE // 2)
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 2, "--radius", 20, "--bandwidth", RATE * SIZE // 2, "--channels", 64, "--integration", 16, "--flag-silent", 60); c.run()
-    for i in range(2): c.start(f"r{i}", [T, "receive", *c.at, "ant0", "--listen", f"127.0.0.1:{7148 + i}"], stdout=sp.DEVNULL)
+    for i in range(2): c.start(f"r{i}", [T, "receive", *c.at, "ant0", "--station", 0, "--listen", f"127.0.0.1:{7148 + i}"], stdout=sp.DEVNULL)
     need(until(lambda: all("listening" in (c.root / f"r{i}.log").read_text() for i in range(2))), "receive did not start"); began = time.time()
     for index in range(TOTAL + lag):
         time.sleep(max(0, began + index / RATE - time.time()))

@@ -17,7 +17,7 @@ def packet(n):
     return struct.pack("<4I16x", SECONDS + n // RATE, EPOCH << 24 | n % RATE, (32 + SIZE // 2) // 8, 1 << 31 | 3 << 26) + (b"\xf0" if clipped[n] else b"\x97") * (SIZE // 2)
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     c.graph.write_text(GRAPH.replace(f"frame = {F}", f"frame = {SIZE}")); c.run()
-    for i in range(2): c.start(f"r{i}", [T, "receive", *c.at, "dish", "--listen", f"127.0.0.1:{7148 + i}", "--start", START, "--sample-rate", RATE * SIZE // 2], stdout=sp.DEVNULL)
+    for i in range(2): c.start(f"r{i}", [T, "receive", *c.at, "dish", "--station", 0, "--listen", f"127.0.0.1:{7148 + i}", "--start", START, "--sample-rate", RATE * SIZE // 2], stdout=sp.DEVNULL)
     need(until(lambda: all("listening" in (c.root / f"r{i}.log").read_text() for i in range(2))), "receive did not start"); began = time.time()
     for index in range(TOTAL + lag):
         time.sleep(max(0, began + index / RATE - time.time()))

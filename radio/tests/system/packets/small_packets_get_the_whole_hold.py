@@ -12,7 +12,7 @@ PER_SECOND, SIZE, PAUSED, GOES_ON, LAST = 2000, 64, 2000, 12000, 16000
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128); c.cluster(3); ok(c("submit", c.graph, "--machines", 3), "submit")
     at, log = ("127.0.0.1", port()), c.root / "receive.log"
-    c.start("receive", [T, "receive", *c.at, "ant0", "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
+    c.start("receive", [T, "receive", *c.at, "ant0", "--station", 1, "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
     need(until(lambda: "listening" in log.read_text()), "receive did not start"); began = time.time()
     for index in range(LAST):
         time.sleep(max(0, began + index / PER_SECOND - time.time())); wire.sendto(vdif(index, PER_SECOND, b"\x05" * SIZE), at)

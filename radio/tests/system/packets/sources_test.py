@@ -13,8 +13,8 @@ from radio_support.scratch import Run, named, tidelock
 class Receivers(Case):
     def start(self, standby):
         self.group = (f"239.78.{os.getpid() >> 8 & 255}.{os.getpid() & 255}", 7148)
-        command = f"tidelock receive --listen {self.group[0]}:7148 --interface lo --hold 120 " + " ".join(map(str, VDIF))
-        graph = GRAPH.replace('stage = "input"', f'stage = "input", source = "{command}", standby = {str(standby).lower()}')
+        command = f"tidelock receive --listen {self.group[0]}:7148 --station 0 --interface lo --hold 120 " + " ".join(map(str, VDIF))
+        graph = GRAPH.replace('stage = "input"', f'stage = "input", source = "{command}"' + ", standby = false" * (not standby))
         self.cluster = Run(self.file("graph.toml", graph.encode()), self.scratch / "cluster", "--machines", 5)
         self.addCleanup(self.cluster.close)
         self.cluster.wait_until(lambda status: status["inputs"] and status["inputs"][0]["source_pid"])

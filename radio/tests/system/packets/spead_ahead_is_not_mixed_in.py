@@ -7,7 +7,6 @@ Yet about a hundred of its heaps are logged in the place of the first's, which a
 Cause: a heap to another address is released after `--patience` unless it is proved a rival (Sequencer::is_foreign, release_or_drop_first). The proof takes four comparisons, each as long as the lead,
 and for SPEAD a difference that has been seen (Rivals::doubts) does not count meanwhile."""
 # Bug: 948
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -27,6 +26,6 @@ def heap(n, value):
     return struct.pack(">4BHH", 0x53, 4, 2, 6, 0, len(items)) + b"".join(struct.pack(">Q", mode << 63 | id << 48 | v) for mode, id, v in items) + payload
 with Lab() as c:
     night = capture(c.root / "night.pcap", [(n / RATE + (.02 if CONTROL else .06), 7148, heap(n, 1)) for n in range(5000)] + [(n / RATE, 7149, heap(n, 2)) for n in range(1000, 5000)]); c.run()
-    done = c("receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    done = log_capture(c, "--to 239.10.0.1:7148", "receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F); log = ok(c("read", "--feed", "dish"), "read")[::F]
     print(f"receive exits {done.returncode}; {log.count(1)} rounds are of the first stream, {log.count(2)} of the other, {log.count(FLAG)} flags")
     sys.exit(int(log != b"\1" * 5000))

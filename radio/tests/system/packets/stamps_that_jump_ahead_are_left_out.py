@@ -16,7 +16,7 @@ payload = lambda index: bytes([index % 100, index // 100]) * (SIZE // 2)
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128); c.run()
     at, log = ("127.0.0.1", port()), c.root / "receive.log"
-    c.start("receive", [T, "receive", *c.at, "ant0", "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
+    c.start("receive", [T, "receive", *c.at, "ant0", "--station", 1, "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
     need(until(lambda: "listening" in log.read_text()), "receive did not start"); began = time.time()
     for index in range(LAST):
         time.sleep(max(0, began + index / PER_SECOND - time.time()))

@@ -17,7 +17,7 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     start = int(time.time()) + 10; year = time.gmtime(start).tm_year; at, log = ("127.0.0.1", port()), c.root / "receive.log"
     c.graph.write_bytes(ok(tl("correlator", "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128,
                               "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(start))), "correlator")); c.run()
-    c.start("receive", [T, "receive", *c.at, "ant0", "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
+    c.start("receive", [T, "receive", *c.at, "ant0", "--station", 1, "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
     need(until(lambda: "listening" in log.read_text()) and time.time() < start, "receive did not start in time")
     for index in [*range(QUEUED), *range(QUEUED + LOST, QUEUED + LOST + AFTER)]:
         time.sleep(max(0, start + (index + LOST * (index < QUEUED)) / PER_SECOND + delay - time.time())); second, frame = divmod(index, PER_SECOND)

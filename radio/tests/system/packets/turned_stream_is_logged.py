@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """O9: `receive` logs each packet's samples. A capture has one stream, with nothing missing, which after 10 s is turned to another address. The rest is left out, and with --until flagged."""
 # Bug: 993
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

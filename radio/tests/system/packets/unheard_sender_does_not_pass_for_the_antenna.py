@@ -1,22 +1,28 @@
 #!/usr/bin/env python3
-"""O9: a feed has its antenna's samples. The antenna falls silent, and the receiver is started again. Another sender, which gives the same station and was never heard beside it, is logged.
+"""O9: a feed has its antenna's samples. The antenna falls silent, and the receiver is started again. Another sender, which gives the same station and was never heard beside it, must not be logged.
 
-With OPTIONS="--sender 10.0.0.1" it is not."""
+A receiver that is not told whose packets to take lists what it hears, and exits 2."""
 # Bug: 839
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
 
-RATE, TOTAL = 100, 3000
-def record(seconds, n, value, sender=1):
-    frame = vdif(n, RATE, bytes([value]) * F); udp = struct.pack(">4H", 5000, 7148, 8 + len(frame), 0) + frame
-    packet = bytes(12) + b"\x08\x00" + struct.pack(">BBHHHBBH8B", 0x45, 0, 20 + len(udp), 0, 0, 64, 17, 0, 10, 0, 0, sender, 239, 10, 0, 1) + udp
-    return struct.pack("<4I", *divmod(round(1e6 * (1000 + seconds)), 10**6), len(packet), len(packet)) + packet
+RATE, SIZE = 500, 256
 with Lab() as c:
-    c.run()
-    for sender, rounds in (1, range(1000)), (2, range(1100, TOTAL)):
-        (c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(record(n / RATE, n, sender, sender) for n in rounds))
-        c("receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2, *os.environ.get("OPTIONS", "").split())
-    log = ok(c("read", "--feed", "dish"), "read")[::F]; need(log.count(1) == 1000, "the antenna was not logged")
-    print(f"{log.count(2)} rounds are of the other sender"); sys.exit(int(2 in log))
+    design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128); c.run()
+    at, said, began = ("127.0.0.1", port()), c.root / "receive.log", time.time()
+    def receive(*options):
+        c.kill("receive"); said.write_text(""); return c.start("receive", [T, "receive", *c.at, "ant0", "--listen", "%s:%d" % at, *options], stdout=sp.DEVNULL)
+    def digitisers():
+        wires = {n: socket.socket(type=socket.SOCK_DGRAM) for n in (1, 2)}
+        for n, wire in wires.items(): wire.bind((f"127.0.0.1{n}", 0))
+        for n in range(600 * RATE):
+            time.sleep(max(0, began + n / RATE - time.time())); host = sender; wires[host].sendto(vdif(n, RATE, bytes([host]) * SIZE), at)
+    def goes_on():
+        due = (time.time() - began + 1) * RATE; return until(lambda: feed_status(c, "ant0")["acked"] > due)
+    sender = 1; threading.Thread(target=digitisers, daemon=True).start(); receive("--sender", "127.0.0.11"); need(goes_on(), "the antenna was not logged")
+    c.kill("receive"); sender = 2; code = receive().wait(60); print(f"with no stream declared, receive exits {code}: {said.read_text()}")
+    if code != 2 or "--station 1 --sender 127.0.0.12" not in said.read_text(): sys.exit(1)
+    receive("--sender", "127.0.0.11"); need(until(lambda: said.read_text().count("foreign") > 1), "the other sender was not heard")
+    sender = 1; went_on = goes_on(); others = ok(c("read", "--feed", "ant0"), "read").count(2) // SIZE
+    print(f"{others} rounds are of the other sender"); sys.exit(int(others > 0 or not went_on))

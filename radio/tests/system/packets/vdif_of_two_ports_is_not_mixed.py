@@ -20,7 +20,7 @@ with Lab() as c:
     second = (1, 7149) if "ports" in sys.argv else (2, 7148)
     records = [record(n, 1, 7148, 1) * (n != LOST) + record(n, *second, 2) * ("alone" not in sys.argv) for n in range(TOTAL)]
     (c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(records)); c.run()
-    done = c("receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")
+    done = log_capture(c, "--to 239.10.0.1:7148" * ("alone" not in sys.argv), "receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")
     rounds = {value: [n for n in range(len(log) // F) if log[n * F] == value] for value in (1, 2)}
     print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {len(rounds[1])} rounds are of the first stream, and {rounds[2][:9]} of the second")
-    sys.exit(int(bool(rounds[1] and rounds[2])))
+    sys.exit(int(bool(rounds[2]) or len(rounds[1]) != TOTAL - 1))
