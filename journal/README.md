@@ -77,6 +77,8 @@ present ones. Begin with the first four.
 - [A replay is told the orders that came before it](observatory/earlier-orders.md)
 - [Telling a silent antenna from a slow cluster](observatory/a-silent-antenna.md)
 - [When a packet is lost, and who logs it](observatory/receiving-packets.md)
+- [A stream is declared, and a jump must last](observatory/declared-streams.md)
+- [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)
 - [The cluster starts the receivers](observatory/sources.md)
 - [Drawing heads to their senders](observatory/drawing-heads.md)
 
@@ -380,7 +382,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [783: A Python cluster that was named by a relative path became another after `chdir`](bugs/783-python-cluster-follows-chdir.md)
 - [784: a change of command lost samples if the packets came in bursts](bugs/784-command-change-between-bursts.md)
 - [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bugs/785-interrupted-ms-is-unreadable.md)
-- [786: A capture is left out after an outage, if its path has become shorter](bugs/786-capture-is-dropped-after-an-outage.md) **(open)**
+- [786: A capture is left out after an outage, if its path has become shorter](bugs/786-capture-is-dropped-after-an-outage.md)
 - [787: `receive` exited 0 for a capture of which the feed had no sample](bugs/787-unlogged-capture-exits-0.md)
 - [788: No alert held while etcd was down and the last coordinator lived](bugs/788-no-alert-while-etcd-is-down.md)
 - [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bugs/789-cut-off-standby-stays-warm.md)
@@ -420,8 +422,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [836: part of a source outlived its agent, if its keeper was killed at the same moment](bugs/836-source-outlives-agent-and-keeper.md)
 - [837: two receivers that began together could follow different stations](bugs/837-receivers-begin-together.md)
 - [838: a digitiser that came back under another address was refused for good](bugs/838-new-address-is-refused.md)
-- [839: Another sender that gives the feed's station is logged, if it was never heard beside the feed's own](bugs/839-unheard-sender-passes-for-the-antenna.md) **(open)**
-- [840: Nine or more packets of another station, before the antenna's first, take the feed](bugs/840-nine-strays-first-take-the-feed.md) **(open)**
+- [839: Another sender that gives the feed's station is logged, if it was never heard beside the feed's own](bugs/839-unheard-sender-passes-for-the-antenna.md)
+- [840: Nine or more packets of another station, before the antenna's first, take the feed](bugs/840-nine-strays-first-take-the-feed.md)
 - [841: a source that had left both its session and its environment outlived its agent and keeper](bugs/841-source-that-is-a-daemon-lives-on.md)
 - [850: the status of a stopped folder had too few flagged rounds](bugs/850-stopped-folder-forgets-flagged-rounds.md)
 - [851: a copy of etcd from before a recovery showed the original's status](bugs/851-copy-of-a-recovered-cluster.md)
@@ -492,7 +494,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [945: another station at the start of a second capture cost the antenna's samples](bugs/945-strays-flag-the-start-of-a-capture.md)
 - [946: a resumed capture went on with another station, if that was ahead or lasted longer](bugs/946-resumed-capture-takes-the-station-ahead.md)
 - [947: four wrong stamps in a night barred one of a SPEAD stream's addresses](bugs/947-dealt-heaps-are-barred-by-four-stamps.md)
-- [948: A second SPEAD stream with the same digitiser's number is logged for a moment, if it is ahead](bugs/948-spead-ahead-is-mixed-in.md) **(open)**
+- [948: A second SPEAD stream with the same digitiser's number is logged for a moment, if it is ahead](bugs/948-spead-ahead-is-mixed-in.md)
 - [949: with the feed at `--until`, a capture that it lacked exited 0](bugs/949-until-hides-an-unlogged-capture.md)
 - [950: a change of command to where the packets had been turned lost 10 s more](bugs/950-change-to-a-new-address-waits.md)
 - [951: one stray from the future made a capture that was logged already exit 2](bugs/951-one-stray-fails-a-logged-capture.md)
@@ -523,9 +525,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [990: a source that had cleared its environment outlived its agent and keeper](bugs/990-source-without-an-environment.md)
 - [991: after a stream had been turned to another address, its sender's other polarisation was mixed in](bugs/991-third-address-after-a-turn.md)
 - [992: a sender's other polarisation, first heard in a long silence, was logged as the feed's](bugs/992-other-polarisation-in-a-long-silence.md)
-- [993: A VDIF stream that is turned to another address, with no overlap, is left out](bugs/993-turned-stream-is-left-out.md) **(open)**
+- [993: A VDIF stream that is turned to another address, with no overlap, is left out](bugs/993-turned-stream-is-left-out.md)
 - [994: a sender's other polarisation stood in for the feed's, after both had been muted](bugs/994-muted-streams-agree.md)
 - [995: A capture that was given again logged another host with the feed's station](bugs/995-resumed-capture-takes-another-sender.md)
 - [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bugs/996-fork-takes-a-pin-on-rounds-to-come.md)
 - [997: A fork takes a pin along if the run has trimmed the start of its span](bugs/997-pin-whose-start-was-trimmed-is-dropped.md)
-- [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md) **(open)**
+- [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md)

@@ -72,6 +72,13 @@ double Sequencer::seconds_ahead(const Samples& samples, Time now) const {
   return lead(samples, now, *fix_) - kDrift * to_seconds(silence_) - reach(samples) / options_.bytes_per_s;
 }
 
+// If a jump is only just too long, some of its packets seem not to be. Believed alone, they would flag the others.
+bool Sequencer::has_jumped(const Samples& samples, Time arrival) const {
+  const double ahead_s = seconds_ahead(samples, arrival);
+  const bool follows_a_jump = !jumped_.packets.empty() && jumped_.packets.begin()->first < samples.position;
+  return ahead_s > (follows_a_jump ? 0 : kJitterSeconds);
+}
+
 // Whether a jump to there may be believed, if it lasts.
 bool Sequencer::is_within_max_gap(const Waiting& packet) const {
   const double most_s = to_seconds(options_.max_gap);
@@ -171,6 +178,8 @@ void Sequencer::admit(Waiting packet) {
   const Time arrival = packet.arrival;
   newest_ = packet.samples.position;
   if (const auto twin = waiting_.packets.find(newest_); twin != waiting_.packets.end()) {
+    if (!jumped_.packets.empty() && has_jumped(packet.samples, arrival))  // They are judged when they come again.
+      return jumped_.put(waiting_.take(twin)), jumped_.put(std::move(packet));
     ++tally_.stale;
     Buffer& first = twin->second.samples.values;
     if (packet.samples.values.empty() || first == packet.samples.values) return;
@@ -202,7 +211,7 @@ bool Sequencer::settle_first(Time now) {
   if (samples.position > backlog_.end()) {
     const bool is_full = is_live_ && waiting_.bytes > options_.hold_bytes();
     if (now - std::max(latest_, arrival) < options_.patience && !is_full) return false;
-    if (seconds_ahead(samples, arrival) > kJitterSeconds) {
+    if (has_jumped(samples, arrival)) {
       if (is_live_ && !is_within_max_gap(first->second)) return drop(waiting_, first, why_early(samples)), true;
       if (jumped_.packets.empty()) gone_on_bytes_ = 0;
       return jumped_.put(waiting_.take(first)), true;
@@ -262,7 +271,8 @@ void Sequencer::believe_jump() {
   while (!jumped_.packets.empty() && !is_witnessed(jumped_)) drop(jumped_, jumped_.packets.begin());
   if (jumped_.packets.empty()) return;
   const Waiting& first = jumped_.packets.begin()->second;
-  if (!is_live_ && !is_within_max_gap(first))
+  if (is_live_ && !is_within_max_gap(first)) return drop(jumped_, jumped_.packets.begin(), why_early(first.samples));
+  if (!is_within_max_gap(first))
     throw BadInput("the capture cannot be followed to its next packet: " + why_early(first.samples));
   fix_ = {first.samples.position, first.arrival};
   std::vector<Waiting> packets;

@@ -83,6 +83,7 @@ class Sequencer {
   double lead(const Samples& samples, Time now, const Fix& fix) const;
   bool is_on_time(const Samples& samples, Time arrival) const;
   double seconds_ahead(const Samples& samples, Time now) const;
+  bool has_jumped(const Samples& samples, Time arrival) const;
   bool is_within_max_gap(const Waiting& packet) const;
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);

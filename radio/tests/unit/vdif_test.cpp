@@ -179,7 +179,7 @@ TEST(Vdif, DamageIsReportedWithItsByteOffset) {
   EXPECT_THAT([] { rounds({{0}, {.number = 1, .bits = 5}}); }, refusal("offset 40: samples have 5 bits"));
   EXPECT_THAT(
       [] {
-        rounds({{0}, {1}, {.number = 2, .complex = true}});
+        rounds({{0}, {1}, {.number = 2, .complex = true}, {.number = 3, .complex = true}});
       },
       refusal("offset 80: its length, station or kind"));
   EXPECT_THAT([] { rounds({{0}, {.payload = ""}}); }, refusal("offset 40: its length"));

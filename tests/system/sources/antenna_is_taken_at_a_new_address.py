@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""A loss of an antenna for the rest of the night, which the fix of 736 causes. docs/digitisers.md: "a receiver keeps to the stream that it first took", so a new
+"""A loss of an antenna for the rest of the night, which the fix of 736 causes. docs/digitisers.md: "A receiver takes the stream that it is told to", so a new
 one takes what is coming.
 
 A digitiser comes back under another address, as after a reboot or a change of its card, with the same station and stamps. Both receivers leave it out, and status
 says so. The operator kills the head's receiver. The new one would take the only stream that there is, but the standby, which hears nothing of its own, tells it of the
-old one. Nothing is ever logged again. With MOVE=0 the address stays, and the feed goes on.
-
-Cause: Mender::compare_streams (radio/packets/mender.cpp) holds a receiver to the other's whole signature, address and all, however long that has been silent."""
+old one. Nothing is ever logged again. With MOVE=0 the address stays, and the feed goes on."""
 # Bug: 838
 import sys
 sys.dont_write_bytecode = True

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fixes of 801, 918 and 920 miss. docs/sources.md: a feed's receivers "also bar a sender that has been heard to give that station with other samples".
+"""A wrong answer, which the fixes of 801, 918 and 920 miss. docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 Another stream of the feed's station reaches its port, and is left out for some seconds. The feed's own falls silent, and its one receiver is killed. The next logs the other stream as the feed's, and
 leaves out the true one when that is back. The other is a sender whose packets are twice as long; or with `sixth` the last of six senders; or with `address` the same sender's other
-polarisation, which goes to another address of the host. With `plain` it is as in 801, and is barred.
-
-Cause: Sequencer::add (radio/packets/sequencer.cpp) compares only another sender's packets of the same size, and Mender::note (mender.cpp) keeps five rivals, and no destination."""
+polarisation, which goes to another address of the host. With `plain` it is as in 801, and is barred."""
 # Bug: 983
 # Cases: sixth, address, plain
 import sys

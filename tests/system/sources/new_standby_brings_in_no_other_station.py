@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fixes of 254 and 365 miss. docs/digitisers.md: a packet of another station is `foreign`, and "a receiver keeps to the stream that it first took".
+"""A wrong answer, which the fixes of 254 and 365 miss. docs/digitisers.md: a packet of another station is `foreign`, and "A receiver takes the stream that it is told to".
 
 A feed has a standby, and both receivers follow station 1. Station 9 begins to reach the same port, and is left out. Station 1 is then silent for 10 s, in which the
 standby's machine is lost. The new standby hears only station 9, and takes that. The head is starved and the standby "has the next rounds", so the head goes there, and
-station 9's samples are logged as the feed's, although the head's receiver is running and knows better. With KILL=0 nothing wrong is logged.
-
-Cause: the stream's signature is in each receiver alone (radio/packets/sequencer.hpp), and Receivers::rescuer (coordinator/feeds/standbys.cpp) never compares two."""
+station 9's samples are logged as the feed's, although the head's receiver is running and knows better. With KILL=0 nothing wrong is logged."""
 # Bug: 736
 import sys
 sys.dont_write_bytecode = True

@@ -2,9 +2,7 @@
 """A loss of samples, which the last fix of 837 causes. O9: `receive` logs each packet's samples; a standby holds what the head lacks.
 
 The standby's receiver is started again, and the head's machine stalls just before the new one listens. Every packet from then on reaches the new standby's socket, but
-it reads none for 1.5 s, the socket overflows, and those samples are logged as flags. The agents lack CAP_NET_ADMIN, as a service does. With STALL=0 nothing is lost.
-
-Cause: receive() (radio/cli/receive.cpp) leaves packets in the kernel until Forwarder::may_take_packets, for up to 1.5 s. Even the largest buffer holds 0.5 s at 2 Gbit/s."""
+it reads none for 1.5 s, the socket overflows, and those samples are logged as flags. The agents lack CAP_NET_ADMIN, as a service does. With STALL=0 nothing is lost."""
 # Bug: 882
 import sys
 sys.dont_write_bytecode = True

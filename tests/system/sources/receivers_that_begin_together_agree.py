@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fix of 736 misses. docs/digitisers.md: a packet of another station is `foreign`, and "a receiver keeps to the stream that it first took".
+"""A wrong answer, which the fix of 736 misses. docs/digitisers.md: a packet of another station is `foreign`, and "A receiver takes the stream that it is told to".
 
 The array's digitisers begin at the same second. The machines get station 1, but the standby's, by a mistake in the network, station 9. The two receivers tell
 each other so four times a second, yet the standby is called warm under a clean status. The head's machine is lost, and station 9 is logged as the feed's.
-With LATER=2 station 9 begins 2 s later, and none of it is logged by that standby.
-
-Cause: Mender::compare_streams (radio/packets/mender.cpp) finds a receiver astray only if it chose over 250 ms after the other. A tie is left alone."""
+With LATER=2 station 9 begins 2 s later, and none of it is logged by that standby."""
 # Bug: 837
 import sys
 sys.dont_write_bytecode = True

@@ -3,10 +3,7 @@
 
 One digitiser sends the same packets to every machine, but each sees another sender's address, as when it has two interfaces or a relay is in between. A new standby
 is told the head's sender, leaves out every packet as foreign, and is never warm. The head's machine is killed, and samples are lost. With `drain` the head
-of a feed without a standby is drained instead, which loses samples too. With SAME=1 all see one address, and nothing is lost.
-
-Cause: Mender::compare_streams (radio/packets/mender.cpp) has the standby follow the whole signature, address and all, even if the only stream that it hears has the
-same station and the same samples."""
+of a feed without a standby is drained instead, which loses samples too. With SAME=1 all see one address, and nothing is lost."""
 # Bug: 831
 # Cases: drain
 import sys

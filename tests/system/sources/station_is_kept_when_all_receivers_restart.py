@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fixes of 736 and 832 miss. docs/sources.md: a feed's receivers know "which station has been logged, and keep to it until the command is changed".
+"""A wrong answer, which the fixes of 736 and 832 miss. docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 Station 9 reaches the feed's port, and is left out. The feed's own station 1 falls silent, and meanwhile the run is stopped and resumed. The command is the same, but station 9 is now
 logged as the feed's, and station 1 is left out when it is back, under a clean status. With `alone` there is no standby, and the one receiver is killed instead.
-With `undisturbed` nothing wrong is logged.
-
-Cause: the station is kept only in the memory of running receivers (Mender::logged_, radio/packets/mender.hpp)."""
+With `undisturbed` nothing wrong is logged."""
 # Bug: 920
 # Cases: alone, undisturbed
 import sys

@@ -2,9 +2,7 @@
 """A loss of an antenna for the rest of the night, which the fix of 880 misses. O9: `receive` logs each packet's samples; 365: "nor does a stray packet become the stream by coming first".
 
 Before the digitiser begins, one packet of another station reaches the feed's group, and so both of its receivers. Both take it, and leave out the true stream for as long as
-they run: nothing more is logged. With `alone` there is no standby. With STRAY=0 there is no such packet.
-
-Cause: Sequencer::release (radio/packets/sequencer.cpp) fixes signature_ at the first packet that it releases. Only the Mender waits for half a second of samples."""
+they run: nothing more is logged. With `alone` there is no standby. With STRAY=0 there is no such packet."""
 # Bug: 916
 # Cases: alone
 import sys

@@ -2,9 +2,7 @@
 """A loss of an antenna for the rest of the night, which the fixes of 736 and 833 cause. docs/sources.md: the standby takes over when the head hears nothing.
 
 Before the digitiser begins, one packet of another station reaches the head's machine only. Its receiver logs it and tells the standby, which then leaves out the
-true stream too, as does every receiver that follows. Earlier the head moved to the standby, and one round was spoilt. With STRAY=0 there is no such packet.
-
-Cause: Mender::note_logged and compare_streams (radio/packets/mender.cpp): one acknowledged round binds all receivers for good, however long its station is silent."""
+true stream too, as does every receiver that follows. Earlier the head moved to the standby, and one round was spoilt. With STRAY=0 there is no such packet."""
 # Bug: 880
 import sys
 sys.dont_write_bytecode = True

@@ -3,9 +3,7 @@
 
 The feed's receivers are waiting for its first packets. A few packets of another station reach the standby's machine alone, and no more ever come. The
 standby takes them, and tells the head's receiver, which from then on leaves out the feed's own station as foreign. So does every receiver that is started later.
-With STRAYS=0 all is logged.
-
-Cause: Mender::compare_streams (radio/packets/mender.cpp) makes a receiver follow whatever the other has taken, however little and long ago, and though none was logged."""
+With STRAYS=0 all is logged."""
 # Bug: 833
 import sys
 sys.dont_write_bytecode = True

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 """A loss of an antenna for the rest of the night, which the fix of 916 misses. O9: `receive` logs each packet's samples; 365: "nor does a stray packet become the stream by coming first".
 
-As in 916, but three packets of another station come, 6 ms of samples, and nothing follows them. Both receivers leave out the true stream for as long as they run. With STRAY=2 they take it.
-
-Cause: Sequencer::forget_a_mere_burst (radio/packets/sequencer.cpp) counts packets, where the Mender asks for half a second of samples."""
+As in 916, but three packets of another station come, 6 ms of samples, and nothing follows them. Both receivers leave out the true stream for as long as they run. With STRAY=2 they take it."""
 # Bug: 986
 import sys
 sys.dont_write_bytecode = True

@@ -3,9 +3,7 @@
 
 As in 736, station 9 reaches the feed's port, its own station 1 falls silent, and the standby's machine is lost. The new standby is told of station 1, and leaves
 station 9 out. Still in that silence the head's machine is lost too. The next standby is told nothing, takes station 9, and is given the head, although the receiver
-there knows better. Station 9 goes on being logged after station 1 is back. With KILLS=1 nothing wrong is logged.
-
-Cause: Mender::message_of (radio/packets/mender.cpp) tells only of a stream that it has taken samples of (Sequencer::followed), and not of one that it was told."""
+there knows better. Station 9 goes on being logged after station 1 is back. With KILLS=1 nothing wrong is logged."""
 # Bug: 832
 import sys
 sys.dont_write_bytecode = True

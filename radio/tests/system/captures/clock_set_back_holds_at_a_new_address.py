@@ -2,9 +2,7 @@
 """A loss, which the fix of 982 brings back from 922. O9, docs/digitisers.md: "Time stamps decide the rounds", and `receive` logs each packet's samples in the round of its stamp.
 
 A capture has one stream with nothing missing. Its host's clock is set back by 5 s, and 10 s later the stream is turned to another address, as in 987. All that follows is left out as early,
-with exit 0. With `steady` the clock is not set, and with `unturned` the address stays: all is logged.
-
-Cause: Receiver::steadied (radio/packets/receiver.hpp) keeps a clock for each Signature, destination included, and a new one knows nothing of the step."""
+with exit 0. With `steady` the clock is not set, and with `unturned` the address stays: all is logged."""
 # Bug: 932
 # Cases: steady, unturned
 import sys

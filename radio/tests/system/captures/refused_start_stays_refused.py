@@ -4,10 +4,7 @@
 A whole capture of half an hour, in order, begins 61.5 s after round 0: a little more than `--max-gap`. It is neither refused nor logged. Its first 15 minutes are
 left out as early, then the same stamps are believed, and flags are logged for good in the place of all that was left out. `receive` exits 0.
 With BEGIN=59 all is logged, and with BEGIN=70 it is exit 2 with nothing logged, so that it can be given again with a larger `--max-gap`. The longer the capture,
-the wider the window: 3.6 s for each hour.
-
-Cause: the allowance for drift in Sequencer::seconds_ahead (radio/packets/sequencer.cpp) grows by a thousandth of the time since the first packet, and has_jumped
-remembers refused stamps, so that they cannot grow into it, only `if (has_flowed_)`."""
+the wider the window: 3.6 s for each hour."""
 # Bug: 781
 import sys
 sys.dont_write_bytecode = True

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fixes of 884 and 995 missed. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took".
+"""A wrong answer, which the fixes of 884 and 995 missed. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 One host sends two streams, with one station number and different samples, to two groups. The first run logs group 1 up to `--until 1000`. Group 2 begins there, over a path
 that is 0.1 s shorter. The same command, with no end, passes a thousand packets of group 1, then logs group 2, and exits 0.
-With CONTROL=whole there is one run, which keeps to group 1. With CONTROL=early group 2 begins among the logged rounds.
-
-Cause: note_passed_stream and `was_another` (radio/packets/sequencer.cpp) go by anywhere(signature), which leaves out the address and the port."""
+With CONTROL=whole there is one run, which keeps to group 1. With CONTROL=early group 2 begins among the logged rounds."""
 # Bug: 998
 import sys
 sys.dont_write_bytecode = True

@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
-"""A wrong answer. O9, and docs/digitisers.md: "One that starts while several are coming takes none without that"; bugs 365, 504 and 918 again.
+"""A wrong answer. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to"; bugs 365, 504 and 918 again.
 
 Two stations reach one port. A receiver hears both for seconds, while their stamps are still before its first round, and then takes the one that
 happens to come first in that round.
   (default) A capture is logged up to round 1000, and then the rest is, by the same command. The feed is station 1 up to there and station 2 from there on; both exit 0.
   ports     The same for two polarisations that have one station and two ports.
   live      Two stations are sending before round 0, as when the receivers are started ahead of the night. It logs one of them, by chance, instead of none.
-With CONTROL=1 the capture is logged in one go, and all is of one station; the live receiver starts after round 0, and takes none.
-
-Cause: Sequencer::add (radio/packets/sequencer.cpp) notes no candidate for a packet that it counts as `before`, and release_or_drop_first lets a packet that
-begins at or before the backlog's end through at once, with no witness. So is_ambiguous() guards only a receiver that begins with a gap."""
+With CONTROL=1 the capture is logged in one go, and all is of one station; the live receiver starts after round 0, and takes none."""
 # Bug: 778
 # Cases: ports, live
 import sys

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fix of 884 missed. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took".
+"""A wrong answer, which the fix of 884 missed. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 A capture has two hosts that give one station number and different samples. The first run logs host 1 up to `--until 1000`. Host 2 begins there, over a path that is
 0.1 s shorter. The same command, with no end, passes a thousand packets of host 1, then logs host 2, leaves the rest of host 1 out as foreign, and exits 0.
-With CONTROL=whole there is one run, which keeps to host 1. With CONTROL=early host 2 begins among the logged rounds, and the capture is refused.
-
-Cause: `was_another` in Sequencer::release_or_drop_first compares only the station, though note_passed_stream tells streams apart by their sender too."""
+With CONTROL=whole there is one run, which keeps to host 1. With CONTROL=early host 2 begins among the logged rounds, and the capture is refused."""
 # Bug: 995
 import sys
 sys.dont_write_bytecode = True

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fix of 778 misses. O9, and docs/digitisers.md: "One that starts while several are coming takes none without that".
+"""A wrong answer, which the fix of 778 misses. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 A capture has two stations, and the first run rightly keeps to station 1. The same command is given again, hears both among the rounds that are logged, logs station 2, and exits 0.
   (default) The first run ended at `--until`. Station 2 comes over a path that is 0.1 s shorter. With CONTROL=1 the paths are alike.
-  again     The first run logged all, and station 2 goes on a little longer than station 1. With CONTROL=1 they end together.
-
-Cause: packets that are `before` never become candidates (Sequencer::add). `passes_alone_` is false, but that only makes the first packet wait for `--patience`."""
+  again     The first run logged all, and station 2 goes on a little longer than station 1. With CONTROL=1 they end together."""
 # Bug: 946
 # Cases: again
 import sys

@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-"""A wrong answer and a loss, which the fixes of 778 and 946 missed. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took".
+"""A wrong answer and a loss, which the fixes of 778 and 946 missed. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 A capture has two stations, and the first run rightly keeps to station 1. The same command is given again. It passes a thousand packets of station 1 alone among the
 rounds that are logged, then logs station 2, and exits 0.
   (default) The first run ended at `--until 1000`. Station 2 begins there, over a path that is 0.1 s shorter. The rest of station 1 is left out as foreign.
   again     The first run logged all of station 1, and station 2 begins after its end.
-With CONTROL=1 station 2 begins among the logged rounds, and the capture is refused.
-
-Cause: Sequencer::note_passed_stream refuses only if two streams have been passed. One that has been passed alone is no candidate, and `passing_` only shortens its own wait."""
+With CONTROL=1 station 2 begins among the logged rounds, and the capture is refused."""
 # Bug: 884
 # Cases: again
 import sys

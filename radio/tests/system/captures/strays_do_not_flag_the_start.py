@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-"""A loss and a wrong answer, which the fix of 778 causes. O9; docs/digitisers.md: "One that starts while several are coming takes none"; bug 781: no flags may take the place of a beginning that was refused.
+"""A loss and a wrong answer, which the fix of 778 causes. O9; docs/digitisers.md: "A receiver takes the stream that it is told to"; bug 781: no flags may take the place of a beginning that was refused.
 
 A night's first file is logged. The second follows on exactly, and has every packet of the antenna. But another station is heard just after its beginning.
   (default) For three packets. A second of the antenna is flagged.
   longer    For two seconds. Eight are flagged.
   outlasts  For longer than the antenna. All of that is flagged, and then the other station is logged.
-Each exits 0. With CONTROL=1 the other station begins 0.2 s later, and all is right.
-
-Cause: the first packet now waits (Sequencer::awaits_other_streams), so is_ambiguous() drops both streams. Once a candidate has expired the other is taken, and what was dropped is flagged."""
+Each exits 0. With CONTROL=1 the other station begins 0.2 s later, and all is right."""
 # Bug: 945
 # Cases: longer, outlasts
 import sys

@@ -2,9 +2,7 @@
 """A loss, which the fix of 782 causes. O9; the journal on 782: "one digitiser's heaps may be dealt out to several" addresses.
 
 One SPEAD stream is dealt out to two ports in turn. Four heaps, thousands apart, have the stamp of the heap before. From the fourth on, every heap to the second port is flagged, and `receive` exits 0.
-With CONTROL=1 all go to one port, and only those four are flagged.
-
-Cause: Rivals::Comparison (radio/packets/rivals.cpp) proves a rival by four differences "in a row". Heaps that are dealt out never overlap otherwise, so nothing resets the count, however long the night."""
+With CONTROL=1 all go to one port, and only those four are flagged."""
 # Bug: 947
 import sys
 sys.dont_write_bytecode = True

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""A wrong answer and a loss, which the fix of 986 causes. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took".
+"""A wrong answer and a loss, which the fix of 986 causes. O9, docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 The true stream is logged from round 0 for 0.4 s, and has an outage of 1.6 s. Another station is heard for 0.9 s of that. Its samples are logged in the same feed, and the true stream's
-other 28 s are left out, with exit 0. With `longer` the true stream had lasted 0.6 s, and with `alone` there is no other station: all is right.
-
-Cause: Sequencer::forget_a_mere_burst (radio/packets/sequencer.cpp) gives up a stream whose samples are logged, and never turns back to it."""
+other 28 s are left out, with exit 0. With `longer` the true stream had lasted 0.6 s, and with `alone` there is no other station: all is right."""
 # Bug: 930
 # Cases: longer, alone
 import sys

@@ -2,9 +2,7 @@
 """A wrong answer, which the fix of 994 misses. O9: a missing packet is flagged.
 
 As in 994, but while they are muted both polarisations give a constant complex sample, whose real and imaginary parts differ. With `ramp` they give the same test pattern.
-The feed's own then misses 2 s, in which the other has samples. Those are logged in its place, with exit 0. With `zeros` it is as in 994, and they are flagged.
-
-Cause: varies() (radio/packets/rivals.cpp) takes any two bytes that differ for samples of the sky, and one such packet proves for good that two streams are one."""
+The feed's own then misses 2 s, in which the other has samples. Those are logged in its place, with exit 0. With `zeros` it is as in 994, and they are flagged."""
 # Bug: 912
 # Cases: ramp, zeros
 import sys

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fix of 931 leaves. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took", and a missing packet is flagged.
+"""A wrong answer, which the fix of 931 leaves. O9, docs/digitisers.md: "A receiver takes the stream that it is told to", and a missing packet is flagged.
 
-As in 931, but the first polarisation is silent for 9 s, which is over half of `--hold`. The second's samples are logged in its place until it returns, with exit 0. With `whole` there is no gap, and all is right.
-
-Cause: Sequencer::release_or_drop_first (radio/packets/sequencer.cpp) lets a stream stand in that was never compared."""
+As in 931, but the first polarisation is silent for 9 s, which is over half of `--hold`. The second's samples are logged in its place until it returns, with exit 0. With `whole` there is no gap, and all is right."""
 # Bug: 992
 # Cases: whole
 import sys

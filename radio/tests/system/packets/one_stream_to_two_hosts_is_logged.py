@@ -2,9 +2,7 @@
 """A loss, which the fix of 918 causes. O9: `receive` logs each packet's samples; docs/digitisers.md: a packet is foreign if it "is of another thread, polarisation, station or host", and "--sender or --station chooses".
 
 A capture has one digitiser's one stream, with nothing missing, and --sender, --station and --port are all given. After 10 s the stream is turned to another address, and goes to both for a moment. The rest is logged as flags, with exit 0.
-With `both` every packet goes to two addresses, as for a receiver and its standby, and the capture begins 0.2 s late: nothing is logged, and no option can choose. With `alone` there is one address.
-
-Cause: a VDIF Signature (radio/packets/vdif_packets.cpp) has the destination, whether or not the samples differ."""
+With `both` every packet goes to two addresses, as for a receiver and its standby, and the capture begins 0.2 s late: nothing is logged, and no option can choose. With `alone` there is one address."""
 # Bug: 987
 # Cases: both, alone
 import sys

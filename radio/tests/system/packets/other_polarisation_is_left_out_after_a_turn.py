@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""A wrong answer and a loss, which the fix of 931 brings back from 918. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took".
+"""A wrong answer and a loss, which the fix of 931 brings back from 918. O9, docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 A stream is turned to another address after 5 s, as in 987. Its sender's second polarisation is switched on 15 s later, to a third address, and its packets come first. From there on
-the second's samples are logged, and the first's, which all come, are left out as stale, with exit 0. With `unturned` the address stays, and with `alone` there is no second: all is right.
-
-Cause: Sequencer::release (radio/packets/sequencer.cpp) keeps the first destination as the feed's own for good. Once that is silent, Rivals has nothing to compare any other stream with."""
+the second's samples are logged, and the first's, which all come, are left out as stale, with exit 0. With `unturned` the address stays, and with `alone` there is no second: all is right."""
 # Bug: 991
 # Cases: unturned, alone
 import sys

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""A wrong answer and a loss, which the fix of 987 causes. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took", and a missing packet is flagged.
+"""A wrong answer and a loss, which the fix of 987 causes. O9, docs/digitisers.md: "A receiver takes the stream that it is told to", and a missing packet is flagged.
 
 As in 918, a digitiser sends two polarisations to two groups. The second is switched on after 10 s, and the first misses 0.2 s meanwhile. From there to the end the second's samples
-are logged, and the first's, which all come, are left out as foreign, with exit 0. With `whole` the first has no gap, and all is right.
-
-Cause: Sequencer::release (radio/packets/sequencer.cpp) makes a stand-in that was never compared the feed's own stream. The true one is then proved to be its rival."""
+are logged, and the first's, which all come, are left out as foreign, with exit 0. With `whole` the first has no gap, and all is right."""
 # Bug: 931
 # Cases: whole
 import sys

@@ -1,11 +1,8 @@
 #!/usr/bin/env python3
-"""A wrong answer, which the fix of 782 misses. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took".
+"""A wrong answer, which the fix of 782 misses. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to".
 
 A SPEAD stream is whole, and is being logged. A second one, with that digitiser's number and other samples, begins on another port, 0.06 s ahead of the first. The two are heard together all the time.
-Yet about a hundred of its heaps are logged in the place of the first's, which are counted as stale. With CONTROL=1 it is 0.02 s ahead, and none is.
-
-Cause: a heap to another address is released after `--patience` unless it is proved a rival (Sequencer::is_foreign, release_or_drop_first). The proof takes four comparisons, each as long as the lead,
-and for SPEAD a difference that has been seen (Rivals::doubts) does not count meanwhile."""
+Yet about a hundred of its heaps are logged in the place of the first's, which are counted as stale. With CONTROL=1 it is 0.02 s ahead, and none is."""
 # Bug: 948
 import sys
 sys.dont_write_bytecode = True

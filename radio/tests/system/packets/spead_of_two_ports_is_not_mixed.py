@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""A wrong answer. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took"; bug 918 again, for SPEAD.
+"""A wrong answer. O9, and docs/digitisers.md: "A receiver takes the stream that it is told to"; bug 918 again, for SPEAD.
 
 One host sends two SPEAD streams with one digitiser's number and other samples to two ports, as two of `tidelock digitise --format spead` do. A capture has both, and
 1 in 50 of the first's packets is lost. `receive` puts the other stream's samples in their place, exits 0, and counts nothing as foreign or missing.
-With CONTROL=1 the second has another digitiser's number, and the lost packets are flagged.
-
-Cause: MeerkatDepacketiser::take (radio/packets/meerkat.cpp) leaves the destination and the port out of the signature, so the comparison of 918 and 987 is never made."""
+With CONTROL=1 the second has another digitiser's number, and the lost packets are flagged."""
 # Bug: 782
 import sys
 sys.dont_write_bytecode = True
@@ -27,7 +25,7 @@ def heap(n, value, digitiser):
 with Lab() as c:
     night = capture(c.root / "night.pcap", [(n / RATE, 7148 + stream, heap(n, stream, 2 * (stream == 2 and "CONTROL" in os.environ)))
                                            for n in range(TOTAL) for stream in (1, 2) if stream == 2 or n % 50 != 25]); c.run()
-    done = log_capture(c, "--to 239.10.0.1:7148", "receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F)
+    done = log_capture(c, "--to 239.10.0.1:7149", "receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F)
     firsts = ok(c("read", "--feed", "dish"), "read")[::F]
     print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {firsts.count(1)} rounds are of one stream, {firsts.count(2)} of the other, {firsts.count(FLAG)} flags")
     sys.exit(int(firsts != bytes(128 if n % 50 == 25 else 1 for n in range(TOTAL))))

@@ -3,9 +3,7 @@
 other samples are both flagged".
 
 As in 604, but the bit of the frame number is wrong in two packets running. Each is 32 ahead. The first is believed, since the second has "followed on from it",
-and is logged at full weight in another round, whose true packet comes in time and is dropped as stale. With RUNNING=1 nothing wrong is logged.
-
-Cause: Sequencer::release_or_drop_first (radio/packets/sequencer.cpp) takes any waiting packet at the stray's end for a witness, even one that came just as much too soon."""
+and is logged at full weight in another round, whose true packet comes in time and is dropped as stale. With RUNNING=1 nothing wrong is logged."""
 # Bug: 732
 import sys
 sys.dont_write_bytecode = True

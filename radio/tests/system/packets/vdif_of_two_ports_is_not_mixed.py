@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""A wrong answer, akin to 728. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took", and a missing packet is flagged.
+"""A wrong answer, akin to 728. O9, docs/digitisers.md: "A receiver takes the stream that it is told to", and a missing packet is flagged.
 
 One digitiser sends two polarisations as two VDIF streams, both of thread 0, to two groups on one port, or with `ports` to two ports. A capture has both, and lacks one packet of the first.
-`receive --pcap` logs the other polarisation's samples in its place, and exits 0. With `alone` the capture has only the first stream, and the round is flagged.
-
-Cause: a Signature (radio/packets/datagram.hpp) has the sender and station, but not where the packet was sent; 728 gave that only to SPEAD's assembler."""
+`receive --pcap` logs the other polarisation's samples in its place, and exits 0. With `alone` the capture has only the first stream, and the round is flagged."""
 # Bug: 918
 # Cases: ports, alone
 import sys
