@@ -143,7 +143,8 @@ void Sequencer::add(Samples samples, Time arrival) {
   if (samples.end() <= first_ && !has_begun()) return passed_ = samples.end(), leave_out(&Tally::before);
   if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2))
     return leave_out(&Tally::stale);
-  if (samples.end() <= backlog_.end() || is_repeat(samples)) return void(++tally_.stale);
+  if (samples.end() <= backlog_.end()) return void(++tally_.stale);
+  if (is_repeat(samples)) return newest_ = samples.position, void(++tally_.stale);
 
   const Time now = is_live_ ? arrival : heard_at_ + from_seconds(seconds_of(samples.size));
   Waiting packet{std::move(samples), now, arrival};

@@ -94,7 +94,8 @@ std::optional<std::size_t> VdifFramer::search(ByteView rest, bool has_ended) {
       return {};
     }
     if (is_found && !format.flaw().empty())
-      throw BadInput(fmt::format("the VDIF frame at byte offset {}: {}", offset_, format.flaw()));
+      throw BadInput(fmt::format("the VDIF frame at byte offset {}: {}{}", offset_, format.flaw(),
+                                 format.bits % 16 == 0 ? "" : "; the headers may be damaged"));
   }
   if (is_found) {
     if (!std::exchange(is_recognised_, true)) on_damage(damage_->problem);
