@@ -111,7 +111,7 @@ Buffer make_spead_packet(std::uint64_t counter, std::span<const SpeadItem> items
     for (const SpeadItem& item : all) {
       put(std::uint64_t{item.immediate} << 63 | std::uint64_t{item.id} << 48 | (item.value & kSpeadValueMask));
     }
-    std::ranges::copy(payload, to);
+    copy_bytes(payload, std::to_address(to));
   });
 }
 

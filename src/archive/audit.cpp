@@ -178,7 +178,7 @@ void complete(const Archive& archive, const Graph& graph, const RerunFrom& rerun
       for (Round round = rounds.first; round < rounds.end; ++round) {
         if (each.rounds.contains(round)) continue;
         const ByteView frame = rerun.output(each.log - graph.log_of_output(0), round);
-        std::ranges::copy(frame, &each.frames[(round - each.block.first) * frame.size()]);
+        copy_bytes(frame, &each.frames[(round - each.block.first) * frame.size()]);
       }
     }
   }

@@ -66,7 +66,7 @@ void Rerun::restore(const Snapshot& snapshot) {
   for_each_held_frame(snapshot.node, nodes_[snapshot.node].rounds.first, [&](PortFrame frame) {
     const Buffer held = rest.slice(0, frame.size);
     fits &= held.size() == frame.size;
-    std::ranges::copy(held.view(), frame.data);
+    copy_bytes(held.view(), frame.data);
     rest = rest.slice(held.size());
   });
   if (fits && restore_state(*nodes_[snapshot.node].stage, rest.view())) return;
@@ -101,7 +101,7 @@ void Rerun::run_round(NodeId id, Round round) {
   node.ports.clear();
   const auto read = [&](PortFrame frame) { node.inputs.push_back({frame.data, frame.size}); };
   if (node.feed) {
-    std::ranges::copy(node.feed->at(round), (*node.fed)[round].data);
+    copy_bytes(node.feed->at(round), (*node.fed)[round].data);
     read((*node.fed)[round]);
   }
   for (const LinkId link : spec.inputs) read(links_[link][round]);

@@ -45,7 +45,7 @@ std::optional<std::vector<Snapshot>> BundleReceiver::receive(RunId run, const Me
     memory_.reset(grown != nullptr ? grown : old);
     well_formed(grown != nullptr, "a bundle too large for this machine");
   }
-  std::ranges::copy(chunk.body.view(), memory_.get() + received_);
+  copy_bytes(chunk.body.view(), memory_.get() + received_);
   if (received_ == 0) reader_.emplace(run);
   received_ = end;
   reader_->check({memory_.get(), end});

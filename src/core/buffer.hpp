@@ -14,6 +14,9 @@ namespace tidelock {
 
 using ByteView = std::span<const std::byte>;
 
+// Returns the end of the copy. GCC 12 makes a loop over single bytes of std::ranges::copy.
+inline std::byte* copy_bytes(ByteView from, std::byte* to) { return std::copy_n(from.data(), from.size(), to); }
+
 class Buffer {
  public:
   Buffer() = default;
@@ -33,13 +36,13 @@ class Buffer {
     return {memory, {memory.get(), size}};
   }
   static Buffer copy_of(ByteView bytes) {
-    return build(bytes.size(), [&](std::span<std::byte> to) { std::ranges::copy(bytes, to.begin()); });
+    return build(bytes.size(), [&](std::span<std::byte> to) { copy_bytes(bytes, to.data()); });
   }
   static Buffer join(std::span<const Buffer> parts) {
     if (parts.size() == 1) return parts[0];
     return build(total_size(parts), [&](std::span<std::byte> to) {
-      auto next = to.begin();
-      for (const Buffer& part : parts) next = std::ranges::copy(part.view(), next).out;
+      std::byte* next = to.data();
+      for (const Buffer& part : parts) next = copy_bytes(part.view(), next);
     });
   }
   // At most `count` bytes of them all, from `offset` on.

@@ -14,7 +14,8 @@ namespace tidelock {
 using Address = std::string;  // "host:port"
 
 // What a connection is for. An agent serves all lanes on its one port. A stripe is part of a wide connection.
-enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo, archive, stripe };
+// `shared_log` leads to `log`, and may leave its bodies in shared memory.
+enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo, archive, stripe, shared_log };
 
 inline constexpr std::size_t kMaxMessageBytes = 80 * kMiB;  // Head and body together.
 

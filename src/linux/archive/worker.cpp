@@ -80,7 +80,7 @@ class Worker {
         const LogLayout& layout = session.view().plan().logs.at(log);
         SeriesReader input(archive, input_path(layout.name), layout.frame_bytes);
         const auto source = [input](LogId, Round round, std::span<std::byte> frame) mutable {
-          std::ranges::copy(input.at(round), frame.begin());
+          copy_bytes(input.at(round), frame.data());
         };
         feeds.try_emplace(log, session.view(), log, source, input.series().end);
       }

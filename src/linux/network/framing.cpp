@@ -34,7 +34,7 @@ void Outbox::push(std::uint8_t type, const Buffer& head, Buffers body) {
 
   parts_.push_back(Buffer::build(sizeof header + head.size(), [&](std::span<std::byte> to) {
     std::memcpy(to.data(), &header, sizeof header);
-    std::ranges::copy(head.view(), to.data() + sizeof header);
+    copy_bytes(head.view(), to.data() + sizeof header);
   }));
   for (Buffer& part : body) {
     if (!part.empty()) parts_.push_back(std::move(part));
