@@ -85,8 +85,9 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
   Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
   const Position sample_bytes = options_.wide ? 2 : 1;
+  const auto size = static_cast<Position>(values.size());
   return Samples{.position = sample * sample_bytes,
-                 .size = static_cast<Position>(values.size()),
+                 .size = size,
                  .values = std::move(values),
                  .origin = {datagram.sender, *digitiser, datagram.destination},
                  .wrap = sample_bytes << 48};

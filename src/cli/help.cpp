@@ -42,7 +42,9 @@ constexpr Example kExamples[] = {
     {"read", "tidelock read --etcd http://etcd0:2379 --key key out --follow | sha256sum"},
     {"rebalance", "tidelock rebalance --etcd http://etcd0:2379 --key key"},
     {"receive", "tidelock receive --dir night ant0 --listen 0.0.0.0:7148 --station 0"},
-    {"receive", "tidelock receive --dir night m000h --format spead --listen 239.10.0.8+7:7148 --sender 10.8.0.1 --sync-time 1803891600"},
+    {"receive",
+     "tidelock receive --dir night m000h --format spead --listen 239.10.0.8+7:7148 --sender 10.8.0.1 --sync-time "
+     "1803891600"},
     {"recover", "tidelock recover --etcd http://etcd0:2379 --key key --machines 600"},
     {"pin", "tidelock pin --etcd http://etcd0:2379 --key key --from 2027-03-01T14:07:31 --to 2027-03-01T14:07:33"},
     {"reference", "tidelock reference graph.toml --rounds 1000 --output out | sha256sum"},
