@@ -66,6 +66,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The output is more than 10 s behind the schedule}
 
+      - alert: TidelockFeedSilent
+        expr: max by (job, run, feeds) (tidelock_silent_feeds) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "No samples come from {{ $labels.feeds }}"}
+
       - alert: TidelockOneCopy
         expr: max by (job, run) (tidelock_one_copy_segments) > 0
         for: 10m

@@ -21,3 +21,14 @@ more than that behind the others would lose every round to the flags, for ever. 
 It follows the median of the other antennas. With the slowest, two that die together would wait for each other.
 
 What nothing inside the cluster can tell apart is a silent antenna and a receiver that alone has lost its network.
+
+## On by default, for packets
+
+With the option off, one dead antenna stalled a night's output for good, and the others' input filled the disks. With it on, nothing said that an antenna was being flagged.
+
+- **Where it is the default.** Only where the source has `--listen`. A recording or a sender may be an hour late and lose nothing, so flags would lose its samples. A receiver drops what is older than its `--hold` anyway, so flags 5 s after that lose nothing more.
+  The cost is the control feed, which such graphs now have.
+- **Who names the antenna.** The attendant's note would do, but the runtime cannot read it, and a graph with no attendant has none. The coordinator instead compares what the heads report: a feed is silent if another has had samples 5 s after its last (`coordinator/feeds/silences`).
+  A plain sender is left out until it is flagged, since files may be sent in turn.
+- **The lag.** A run submitted 15 s before its `--start` had a lag of 14.7 s all night, since the schedule begins at the submission. To begin the schedule at the start would make a graph with the default start, or a recording, wait or race.
+  To subtract the feed lag works only under elastic pacing. So the lag now leaves out rounds that have not been sampled. Without a start time, that hides logs which are all too slow; `ack_latency_seconds` shows those.

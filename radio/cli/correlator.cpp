@@ -1,5 +1,7 @@
 #include <filesystem>
 
+#include <regex>
+
 #include "cli/command.hpp"
 #include "core/checksum.hpp"
 #include "core/suggest.hpp"
@@ -7,6 +9,7 @@
 #include "linux/graph/load_graph.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
+#include "radio/cli/packet_flags.hpp"
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
@@ -34,6 +37,7 @@ struct Options {
   Texts centre;
   std::string schedule;
   std::string gains;
+  std::optional<double> flag_silent_s;
   bool simulate = false;
   std::string sky;
   std::string mount;
@@ -126,8 +130,23 @@ Catalog plan_stages(const Options& options, radio::Design& design) {
   return catalog;
 }
 
+// Samples that come after their flags are lost, so a live antenna is given longer than its receiver can hold them.
+// Any other source may only be late, and is waited for. See journal/observatory/a-silent-antenna.md.
+double default_flag_silent_s(const std::string& source) {
+  constexpr double kMarginS = 5;
+  if (!std::regex_search(source, std::regex(R"(--listen\b)"))) return 0;
+  std::smatch hold;
+  if (!std::regex_search(source, hold, std::regex(R"(--hold[=\s\\'"]{1,80}([^\s'";]{1,80}))")))
+    return PacketFlags{}.hold_s + kMarginS;
+  const double hold_s = std::strtod(hold.str(1).c_str(), nullptr);
+  radio::insist(hold_s > 0 && hold_s < 1e6,
+                "the source's --hold is no number of seconds; give --flag-silent a longer time");
+  return hold_s + kMarginS;
+}
+
 int print_graph(const Options& options) {
   radio::Design design = options.design;
+  design.flag_silent_s = options.flag_silent_s ? *options.flag_silent_s : default_flag_silent_s(design.source);
   plan_array(options, design);
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
@@ -205,12 +224,14 @@ void define_night(CLI::App& app, Options& options) {
   // every round waits for. Turn it on for a night that will need orders. See journal/observatory/operators-orders.md.
   app.add_flag("--control", design.control, "Add a control feed, so that `operate` can change scans and gains");
   app.add_option("--lead", design.lead_s, "Seconds by which that is ahead of the antennas")->capture_default_str();
-  // Keeps a dead antenna from stalling the graph; the time that this saves was not measured. Off, since samples that
-  // come after their flags are lost. Turn it on for a night with nobody awake. See
-  // journal/observatory/a-silent-antenna.md.
-  app.add_option("--flag-silent", design.flag_silent_s, "Flag an antenna that is silent for so long, until it returns")
+  // Keeps a dead antenna from stalling the graph; the time that this saves was not measured. Off unless the source
+  // listens for packets, since samples that come after their flags are lost. Turn it on for any other live antennas.
+  // See journal/observatory/a-silent-antenna.md.
+  app.add_option("--flag-silent", options.flag_silent_s,
+                 "Flag an antenna that is silent for so long; 0 for never. By default, 5 s more than a source with "
+                 "--listen holds its samples")
       ->type_name("SECONDS")
-      ->check(CLI::Range(1.0, 1e6));
+      ->check((CLI::Range(1.0, 1e6) | CLI::IsMember({"0"})).description(""));
   auto* simulate = app.add_flag("--simulate", options.simulate, "Make the antennas sky stages, not logged feeds");
   app.add_option("--sky", options.sky, "The sources, as JSON; by default, three near the centre")->needs(simulate);
   app.add_option("--seed", design.seed, "Of the simulated noise")->needs(simulate);

@@ -99,6 +99,11 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
            total([](const LogStatus& log) { return int{!log.open}; }));
   out.each("flagged_rounds_total", "Rounds of feeds that have flags for samples that nobody could send.", runs,
            total([](const LogStatus& log) { return log.flagged; }));
+  out.family("silent_feeds", "gauge", "Feeds that get no samples while others do. A label names the first few.");
+  for (const auto& [labels, status] : runs) {
+    const std::vector<std::string> names = status->silent_feeds();
+    out.sample("silent_feeds", fmt::format(R"({},feeds="{}")", labels, first_few(names)), names.size());
+  }
   out.each("one_copy_rounds", "Saved rounds that the loss of one more machine could destroy.", runs,
            total([](const LogStatus& log) { return log.one_copy.count(); }));
   out.each("no_copy_rounds", "Saved rounds that cannot be read from the live machines.", runs,

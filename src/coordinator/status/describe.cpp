@@ -188,6 +188,19 @@ std::string problem_with(const Need& need, const Plan& plan) {
                      need.finding == Finding::unknown ? "has not been seen" : "is not");
 }
 
+// The schedule begins at the submission, and the input may begin any time later. If the graph does not say when, only
+// the furthest feed can.
+Round rounds_sampled(const Plan& plan, const RunSteering& run, Duration schedule_age) {
+  if (run.graph().feeds.empty() || plan.options.synthetic || !plan.options.is_original()) return kForever;
+  Round logged = 0;
+  for (LogId feed = 0; run.graph().is_feed(feed); ++feed) logged = std::max(logged, run.progress().committed(feed));
+  const std::optional<std::int64_t> start = start_time_of(run.graph());
+  if (!start) return logged;
+  const double now_s = to_seconds(Duration(plan.origin_unix_ns)) + to_seconds(schedule_age);
+  const double rounds = (now_s - static_cast<double>(*start)) * run.graph().rate;
+  return std::max(logged, static_cast<Round>(std::clamp(rounds, 0.0, static_cast<double>(kForever))));
+}
+
 void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteering& run, Status& status) {
   const Graph& graph = run.graph();
   const Progress& progress = run.progress();
@@ -292,6 +305,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     if (status.logs.back().awaits_graph)
       status.problems.push_back(plan.logs[log].title() +
                                 " waits for the graph to read it, since its disks are nearly full");
+    status.logs.back().is_silent = run.silences().is_silent(log);
     status.logs.back().trimmed = run.trimmed(plan, log);
     if (plan.expects_more(log) && awaits_third_machine(plan.logs[log], reports))
       status.logs.back().open &= plan.unproven;
@@ -299,6 +313,12 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_third_machine(log, reports); }))
     status.problems.push_back(why_feeds_wait(plan, reports));
   describe_sources(plan, reports, status);
+  if (const std::vector<std::string> silent = status.silent_feeds(); !silent.empty()) {
+    status.problems.push_back(silent.size() == 1
+                                  ? "feed " + silent[0] + " is silent, while others get samples"
+                                  : "feeds " + first_few(silent) + " are silent, while others get samples");
+  }
+  status.sampled = rounds_sampled(plan, steering, run.schedule_age());
   if (plan.state == RunState::failed_but_logging) status.room_s = seconds_of_room(plan, steering, reports);
   describe_expiry(plan, steering.graph(), status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);

@@ -122,3 +122,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelockNeedsRecovery"}', value: 1}
           - {labels: '{alertname="TidelockRunsInDoubt"}', value: 1}
+
+  - name: a dead antenna is named, and a failed run's closed feed is told
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_silent_feeds{job="tidelock",run="dusk",feeds="ant7",instance="m0"}', values: 1x60}
+      - {series: 'tidelock_silent_feeds{job="tidelock",run="dusk",feeds="ant7",instance="m1"}', values: 1x60}
+      - {series: 'tidelock_silent_feeds{job="tidelock",run="west"}', values: 0x60}
+      - {series: 'tidelock_running{job="tidelock",run="west"}', values: 0x60}
+      - {series: 'tidelock_logging{job="tidelock",run="west"}', values: 1x60}
+      - {series: 'tidelock_closed_logs{job="tidelock",run="west"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (alertname, run, feeds) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidelockFeedSilent",run="dusk",feeds="ant7"}', value: 1}
+          - {labels: '{alertname="TidelockLogClosed",run="west"}', value: 1}
