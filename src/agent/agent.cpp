@@ -184,14 +184,16 @@ Report Agent::make_report() {
   report.outlived_etcd = has_caught_up_ && follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
+  RoomRequests room;
   for (auto& [run, share] : shares_) {
+    room[run] = share.room();
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
     if (!of_run) continue;
     of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
     report.runs[run] = std::move(*of_run);
   }
-  disk.keep_room({});
+  disk.keep_room(room);
   return report;
 }
 

@@ -19,7 +19,7 @@ RunShare::Computed::Computed(RunShare& share)
       stretches(share.context_.loop, share.context_.disk, share.plan_.run, [&share] { share.run_nodes(); }),
       server(share.context_.loop, share.plan_.run, share.plan_.stride, checkpoints, stretches),
       replicator(share.context_.loop, share.context_.network, share.plan_, share.access_.self, checkpoints, stretches,
-                 [&share] { share.run_nodes(); }) {}
+                 share.room_, [&share] { share.run_nodes(); }) {}
 
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
   const bool has_forgotten = !computed_;
@@ -41,6 +41,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   graph_ = std::move(graph);
   logs_.follow_directory();
   if (graph_) sources_.follow(*graph_);
+  if (graph_) room_.follow(plan_, *graph_, access_.self, context_.disk.free_bytes());
   run_nodes();
 }
 
@@ -77,6 +78,7 @@ void RunShare::run_nodes() {
 void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (!runner_) return;
   runner_->obey(directive, coordinator);
+  room_.obey(directive.cuts, plan_);
   computed_->replicator.obey(directive);
   if (directive.keep) counters_.keep(*directive.keep, *graph_);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);

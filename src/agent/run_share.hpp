@@ -47,6 +47,7 @@ class RunShare {
   // If it has a checkpoint beyond these rounds, by node, it stops its nodes and forgets all checkpoints, and reads the
   // folder again with the next plan. The logs go on, since a process must not take up a role in one epoch twice.
   void forget_beyond(const std::vector<Round>& rounds);
+  RoomRequest room() const { return room_.request(computed_ ? computed_->checkpoints.most_bytes_of_a_cut() : 0); }
   bool disk_full() const { return logs_.disk_full() || (computed_ && computed_->checkpoints.disk_full()); }
 
  private:
@@ -70,6 +71,7 @@ class RunShare {
   LogAccess access_;
   LogService logs_;
   Sources sources_;
+  CheckpointRoom room_;
   std::unique_ptr<Computed> computed_;
   std::optional<RoundSet> stretches_wanted_;
   CounterFile counters_;

@@ -138,19 +138,18 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool 
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = path_for(run_, cut, loop_.random());
   const Buffers bundle = make_bundle(run_, snapshots);
-  // The logs wait until the kept room is whole again. It might never be, if it went towards more than it can hold.
   std::size_t bytes_of_cut = 0;
   for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
     bytes_of_cut += kept->second.snapshot.bytes.size();
-  write(path, bundle, 0, frees_room || bytes_of_cut <= 2 * kMiB,
-        [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
-          const bool full = result == DiskResult::full;
-          full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
-          mark(keys, full ? OnDisk::no : OnDisk::yes);
-          if (full) return disk_.remove(path);
-          files_[path] = {keys, bytes, keys.front().first};
-          on_change_();
-        });
+  most_bytes_of_a_cut_ = std::max(most_bytes_of_a_cut_, bytes_of_cut);
+  write(path, bundle, 0, frees_room, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
+    const bool full = result == DiskResult::full;
+    full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
+    mark(keys, full ? OnDisk::no : OnDisk::yes);
+    if (full) return disk_.remove(path);
+    files_[path] = {keys, bytes, keys.front().first};
+    on_change_();
+  });
 }
 
 // A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.

@@ -1,6 +1,7 @@
 // Carries out the coordinator's orders to have snapshots, and records of stretches, on this machine.
 #pragma once
 
+#include "agent/snapshots/checkpoint_room.hpp"
 #include "agent/snapshots/snapshot_fetches.hpp"
 #include "cluster/directive.hpp"
 
@@ -9,12 +10,13 @@ namespace tidelock {
 class SnapshotReplicator {
  public:
   SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, MachineId self, CheckpointStore& checkpoints,
-                     StretchStore& stretches, Task on_arrival)
+                     StretchStore& stretches, const CheckpointRoom& room, Task on_arrival)
       : loop_(loop),
         plan_(plan),
         self_(self),
         checkpoints_(checkpoints),
         stretches_(stretches),
+        room_(room),
         on_arrival_(std::move(on_arrival)),
         fetches_(loop, network, plan, std::bind_front(&SnapshotReplicator::take, this)) {}
 
@@ -25,7 +27,7 @@ class SnapshotReplicator {
     for (const SnapshotOrder& order : directive.orders) {
       std::erase_if(missing.emplace_back(order).nodes,
                     [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
-      if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes, frees_room(order.cut));
+      if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes, room_.is_for(order));
     }
     for (const SnapshotOrder& order : directive.record_orders) {
       std::erase_if(missing.emplace_back(order).nodes,
@@ -38,12 +40,6 @@ class SnapshotReplicator {
   }
 
  private:
-  // Whether a trim up to that cut may free more than a checkpoint would otherwise leave the logs.
-  bool frees_room(Round cut) const {
-    const auto is_large = [&](const LogLayout& log) { return cut > 4 * 2 * kMiB / log.frame_bytes; };
-    return plan_.options.retain != kForever && std::ranges::any_of(plan_.logs, is_large);
-  }
-
   bool holds_up_a_node(const SnapshotOrder& order) const {
     const auto is_here = [&](NodeId node) { return node < plan_.placement.size() && plan_.placement[node] == self_; };
     return plan_.computes() && !plan_.halted && std::ranges::count(plan_.cuts, order.cut) > 0 &&
@@ -55,7 +51,7 @@ class SnapshotReplicator {
     std::erase_if(*snapshots, [&](const Snapshot& snapshot) { return snapshot.cut != order.cut; });
     if (is_record_key(order.cut)) return stretches_.add(std::move(*snapshots));
     for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
-    if (order.on_disk) checkpoints_.persist(order.cut, order.nodes, frees_room(order.cut));
+    if (order.on_disk) checkpoints_.persist(order.cut, order.nodes, room_.is_for(order));
     on_arrival_();
   }
 
@@ -64,6 +60,7 @@ class SnapshotReplicator {
   MachineId self_;
   CheckpointStore& checkpoints_;
   StretchStore& stretches_;
+  const CheckpointRoom& room_;
   Task on_arrival_;
   SnapshotFetches fetches_;
   Time retry_disk_at_{};

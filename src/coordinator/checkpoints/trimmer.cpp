@@ -33,14 +33,7 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, 
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
       unwanted = std::min(unwanted, round_now(plan, graph_.log(log).node));
     }
-    // An output keeps in step with the checkpoints, unless it has filled the disks that the next one needs.
-    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
-    const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
-    const bool frees_a_file = unwanted > cuts_.needed_from(part) + LogTuning{}.file_bytes / plan.logs[log].frame_bytes;
-    const bool is_in_the_way =
-        !graph_.is_feed(log) && cuts_.safe(part) > 0 && frees_a_file &&
-        std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
-    if (!is_in_the_way) unwanted = std::min(unwanted, cuts_.needed_from(part));
+    unwanted = std::min(unwanted, cuts_.needed_from(part));
     any |= unwanted > plan.logs[log].trimmed;
     plan.logs[log].trim(unwanted, held);
   }

@@ -4,7 +4,6 @@ namespace tidelock {
 namespace {
 
 constexpr double kFileBytes = LogTuning{}.file_bytes;  // A trim frees whole files.
-constexpr std::size_t kOutputStepBytes = 256 * kKiB;
 constexpr double kCheckpointsKept = 8;
 // So much is always allowed, so that the graph never waits for a feed that waits for the graph.
 constexpr double kLeastLeadBytes = 8 * kMiB;
@@ -151,17 +150,6 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
     const Round front = std::max(fronts[shape.part[run.graph().log(feed).node]], layout.trimmed);
     limits[feed] = std::max(run.progress().committed(feed) + static_cast<Round>(std::max(fits, 0.0)),
                             front + static_cast<Round>(std::min(lead, static_cast<double>(kForever))));
-  }
-  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
-  for (LogId output = run.graph().feeds.size(); output < plan.logs.size(); ++output) {
-    const Ensemble& ensemble = plan.logs[output].tail.ensemble;
-    if (plan.logs[output].tail.state != TailState::open) continue;
-    const bool gives_way =
-        plan.options.retain != kForever && plan.state == RunState::running &&
-        std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
-    // It does not stop, since the checkpoint may never fit.
-    const Round step = std::max<Round>(1, kOutputStepBytes / plan.logs[output].frame_bytes);
-    limits[output] = gives_way ? run.progress().committed(output) + step : kForever;
   }
   return limits;
 }

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxInlineReadBytes = kMiB;
 constexpr std::size_t kMaxSingleSyncs = 64;
 constexpr std::size_t kSmallFileBytes = 256 * kKiB;
 constexpr Duration kFreeBytesLifetime = 100ms;
+constexpr Duration kGrantPause = 250ms;
 constexpr Duration kFolderRetry = 20ms;
 
 }  // namespace
@@ -170,6 +171,14 @@ bool FileDisk::waits_for_folder(const std::string& path, Task again) {
   return true;
 }
 
+// Not among the writers, or a large request could pass for a disk that hangs.
+void FileDisk::keep_room(const RoomRequests& requests) {
+  if (loop_.now() < grant_at_) return;
+  grant_at_ = kNever;
+  remover_.submit([this, requests] { return reserve_.grant(requests), true; },
+                  [this](bool) { grant_at_ = loop_.now() + kGrantPause; });
+}
+
 std::uint64_t FileDisk::free_bytes() {
   if (loop_.now() >= free_bytes_expiry_) {
     free_bytes_ = std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_;
@@ -203,7 +212,7 @@ void FileDisk::start_next(const std::string& path) {
         const std::size_t size = Buffer::total_size(extents.front().bytes);
         if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write);
         const bool is_small = kind == Kind::replace && size <= kSmallFileBytes;
-        return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(write) : reserve_.leave_to(write);
+        return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(size, write) : reserve_.leave_to(write);
       },
       [this, path](DiskResult result) { finish(path, result); });
 }

@@ -36,7 +36,7 @@ class FileDisk final : public Disk {
   void remove(const std::string& path) override;
   void remove_folder(const std::string& folder) override;
   std::uint64_t pace_removals(std::optional<double> bytes_per_s) override { return removal_pace_.limit(bytes_per_s); }
-  void keep_room(const RoomRequests& /*requests*/) override { reserve_.want(free_bytes()); }
+  void keep_room(const RoomRequests& requests) override;
   std::uint64_t free_bytes() override;
   Duration longest_wait() override { return std::max(readers_.longest_at_work(), writers_.longest_at_work()); }
 
@@ -63,6 +63,7 @@ class FileDisk final : public Disk {
   WriteMode mode_;
   std::uint64_t spare_bytes_;
   Reserve reserve_;
+  Time grant_at_{};      // Never, while a worker is at it.
   RecentWrites recent_;  // Empty unless writes are direct.
   std::unordered_map<std::string, Changes> changes_;
   std::multiset<std::string> linking_;              // The new names.

@@ -5,16 +5,39 @@
 
 namespace tidelock {
 namespace {
-constexpr std::uint64_t kNearlyFullBytes = 1024 * kMiB;
-constexpr std::uint64_t kLeastParts = 64;  // Of a tiny disk, which several agents may share, it takes one.
-constexpr std::uint64_t kReservesLeft = 4;
+constexpr std::uint64_t kSmallFilesBytes = 2 * kMiB;
+constexpr std::uint64_t kLeastParts = 64;  // Of a tiny disk, which several agents may share, small files get one.
+constexpr std::uint64_t kTimesLeft = 4;
+constexpr std::uint64_t kStepBytes = 2 * kMiB;
 }  // namespace
 
-void Reserve::want(std::uint64_t free_bytes) {
-  if (free_bytes + held_ >= kNearlyFullBytes) return void(wanted_ = 0);
+void Reserve::grant(const RoomRequests& requests) {
   std::error_code unknown;
   const std::uint64_t capacity = std::filesystem::space(folder_.path(), unknown).capacity;
-  if (!unknown) wanted_ = std::min(2 * kMiB, capacity / kLeastParts);
+  std::uint64_t kept = for_small_files_ = std::min(kSmallFilesBytes, capacity / kLeastParts);
+  std::erase_if(granted_, [&](const auto& each) { return !requests.contains(each.first); });
+  for (const auto& [run, request] : requests) {
+    granted_[run] = std::min(granted_[run], request.bytes);
+    kept += granted_[run];
+  }
+  wanted_ = kept;
+  if (const std::shared_lock lock(lending_); !fill()) return;
+  for (const auto& [run, request] : requests) {
+    if (grow(request.bytes - granted_[run], request.leaving_bytes)) granted_[run] = request.bytes;
+  }
+}
+
+// In steps, so that no write waits long, and agents that share the disk see each other before it is full. An agent that
+// is restarted on a full disk finds a little less than it held, because of small files, and must get that back.
+bool Reserve::grow(std::uint64_t bytes, std::uint64_t leaving_bytes) {
+  for (std::uint64_t taken = 0; taken < bytes; taken += kStepBytes) {
+    const std::shared_lock lock(lending_);
+    const bool fits = free_bytes() + for_small_files_ / 2 >= leaving_bytes + bytes - taken;
+    wanted_ = fits ? wanted_ + std::min(kStepBytes, bytes - taken) : wanted_ - taken;
+    fill();
+    if (!fits) return false;
+  }
+  return true;
 }
 
 DiskResult Reserve::leave_to(const Write& write) {
@@ -24,20 +47,18 @@ DiskResult Reserve::leave_to(const Write& write) {
 
 // It looks afterwards too, since others may have been writing to the same disk.
 DiskResult Reserve::leave_more_to(std::uint64_t bytes, const Write& write) {
-  const std::uint64_t left = kReservesLeft * wanted_;
-  const auto leaves = [&](std::uint64_t more) {
-    return left == 0 || folder_.free_bytes() >= spare_bytes_ + left + more;
-  };
+  const std::uint64_t left = kTimesLeft * std::min(bytes, for_small_files_.load());
+  const auto leaves = [&](std::uint64_t more) { return left == 0 || free_bytes() >= left + more; };
   return leave_to([&] {
     const DiskResult result = leaves(bytes) ? write() : DiskResult::full;
     return result == DiskResult::ok && !leaves(0) ? DiskResult::full : result;
   });
 }
 
-DiskResult Reserve::lend_to(const Write& write) {
+DiskResult Reserve::lend_to(std::uint64_t bytes, const Write& write) {
   if (const DiskResult result = write(); result != DiskResult::full || wanted_ + held_ == 0) return result;
   const std::unique_lock lock(lending_);
-  if (held_ > 0 && ftruncate(file_.get(), 0) == 0) held_ = 0;
+  shrink_to(held_ - std::min<std::uint64_t>(held_, bytes + kSmallFilesBytes));
   const DiskResult result = write();
   fill();
   return result;
@@ -45,19 +66,21 @@ DiskResult Reserve::lend_to(const Write& write) {
 
 // False if there is no room for all of it.
 bool Reserve::fill() {
-  const std::uint64_t wanted = wanted_;
-  if (held_ == wanted) return true;
+  if (held_ == wanted_) return true;
   const std::lock_guard lock(filling_);
+  const std::uint64_t wanted = wanted_;
+  if (held_ >= wanted) return shrink_to(wanted), true;
   if (!file_) file_ = Fd(open(folder_.path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-  if (!file_) return true;
-  if (held_ >= wanted) {
-    if (ftruncate(file_.get(), static_cast<off_t>(wanted)) == 0) held_ = wanted;
-    return true;
-  }
-  const std::uint64_t size = std::min(wanted, held_ + std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_);
-  if (size > held_ && fallocate(file_.get(), 0, 0, static_cast<off_t>(size)) < 0) return errno != ENOSPC;
+  const std::uint64_t size = std::min(wanted, held_ + free_bytes());
+  if (!file_ || size == held_) return size == wanted;
+  if (fallocate(file_.get(), 0, static_cast<off_t>(held_), static_cast<off_t>(size - held_)) < 0)
+    return errno != ENOSPC && errno != EDQUOT && size == wanted;
   held_ = size;
   return size == wanted;
+}
+
+void Reserve::shrink_to(std::uint64_t bytes) {
+  if (file_ && ftruncate(file_.get(), static_cast<off_t>(bytes)) == 0) held_ = bytes;
 }
 
 }  // namespace tidelock

@@ -1,0 +1,34 @@
+// A run frees room by trimming, and trims only up to a checkpoint that is on disk. So from its submission on, each
+// machine sets room aside for the next one, and the logs stop short of that. The room goes only to a checkpoint for
+// which trimming waits. That lets the last one go, which makes the room whole again.
+#pragma once
+
+#include <set>
+
+#include "cluster/directive.hpp"
+#include "cluster/plan.hpp"
+#include "core/disk.hpp"
+
+namespace tidelock {
+
+class CheckpointRoom {
+ public:
+  void follow(const Plan& plan, const Graph& graph, MachineId self, std::uint64_t free_bytes);
+  // `seen_bytes` is what this machine has had of a checkpoint, since a stage need not declare its state.
+  RoomRequest request(std::uint64_t seen_bytes) const;
+  void obey(const std::vector<CutDirective>& cuts, const Plan& plan);
+  bool is_for(const SnapshotOrder& order) const;
+
+ private:
+  std::optional<CutShape> shape_;
+  std::vector<std::uint64_t> snapshot_bytes_;  // By node.
+  std::vector<PartId> parts_of_logs_;
+  bool is_wanted_ = false;
+  bool has_checkpoint_ = false;
+  std::uint64_t share_bytes_ = 0;       // The most that this machine expects to have of one checkpoint.
+  std::uint64_t first_free_bytes_ = 0;  // When the room came to be wanted.
+  std::uint64_t log_bytes_ = 0;         // Of the sealed segments that are here.
+  std::set<std::pair<PartId, Round>> awaited_;
+};
+
+}  // namespace tidelock
