@@ -22,6 +22,7 @@ present ones. Begin with the first four.
 - [An output does not wait for its machines](recovery/outputs-catch-up.md), which replaced [Saved output waits for its witness](recovery/saved-output-waits.md)
 - [Lost output is computed again, into its old segment](recovery/computing-output-again.md)
 - [The feeds outlive the graph](recovery/feeds-outlive-the-graph.md)
+- [Room for the next checkpoint is reserved](recovery/room-is-reserved.md)
 - [What a run needs, and where it has been seen](recovery/what-a-run-needs.md)
 - [Sealing without a pause](recovery/sealing-without-a-pause.md)
 - [Ways in which status misled](recovery/counts-that-went-back.md)
@@ -453,12 +454,12 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [903: `status --dir` refused a folder whose first `run` had been killed](bugs/903-no-status-of-a-killed-first-run.md)
 - [904: A drain deleted the third copy of input while other machines were away](bugs/904-drain-deletes-the-third-copy.md)
 - [905: The room that was set aside for checkpoints stopped a run that would have fitted](bugs/905-reserve-stops-a-run-that-fits.md)
-- [906: No room is set aside on a disk that another program fills while no log is written](bugs/906-no-room-set-aside-on-a-disk-filled-at-once.md) **(open)**
+- [906: No room is set aside on a disk that another program fills while no log is written](bugs/906-no-room-set-aside-on-a-disk-filled-at-once.md)
 - [907: Agents that shared a disk each set room aside, until none could write a log](bugs/907-agents-on-one-disk-starve-each-other.md)
 - [908: A deaf standby that was cut off from a sound head had that set aside, and samples were lost](bugs/908-deaf-standby-puts-the-head-out.md)
 - [909: No alert held while etcd was full](bugs/909-no-alert-while-etcd-is-full.md)
 - [910: Several small snapshots took the last room, as one large one had](bugs/910-small-checkpoints-take-the-logs-last-room.md)
-- [911: On small disks, a graph that races to catch up can leave no room for its next checkpoint](bugs/911-kept-checkpoints-take-the-next-ones-room.md) **(open)**
+- [911: On small disks, a graph that races to catch up can leave no room for its next checkpoint](bugs/911-kept-checkpoints-take-the-next-ones-room.md)
 - [912: a sender's other polarisation stood in for the feed's, after both had sent one idle pattern](bugs/912-idle-pattern-makes-two-streams-one.md)
 - [913: A standby that was cut off from the head was called warm until its hold was full](bugs/913-standby-with-a-nearly-full-hold-is-warm.md)
 - [914: The first snapshot of a large checkpoint passed for a small one, and took the logs' last room](bugs/914-first-snapshot-passes-for-small.md)
@@ -509,7 +510,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [965: A log on two full disks left out the third machine, which had room](bugs/965-full-pair-leaves-out-the-third-machine.md)
 - [966: The repair of last copies took the last room, and the run stood for good](bugs/966-last-copies-take-the-last-room.md)
 - [967: A write that waited for room kept its replica from being trimmed](bugs/967-waiting-write-blocks-trimming.md)
-- [968: A checkpoint of over 2 MiB has no room on disks that are wholly full](bugs/968-large-checkpoint-has-no-room-on-full-disks.md) **(open)**
+- [968: A checkpoint of over 2 MiB has no room on disks that are wholly full](bugs/968-large-checkpoint-has-no-room-on-full-disks.md)
 - [971: the tests' lab could give etcd one port twice](bugs/971-lab-gives-one-port-twice.md)
 - [972: a read of copies with much scattered damage shook hands at every gap](bugs/972-a-handshake-at-every-gap.md)
 - [973: on slow disks `import` could end before its first checkpoint was on any](bugs/973-import-ends-before-its-checkpoint-is-on-disk.md)

@@ -6,7 +6,7 @@ Its disks had room for two checkpoints, but not for three. It stood for good aft
 
 **Fix.** That part is undone. Only 2 MiB are set aside, and less on a tiny disk.
 
-**Cost.** [968](968-large-checkpoint-has-no-room-on-full-disks.md) stays open.
+**Cost.** [968](968-large-checkpoint-has-no-room-on-full-disks.md) stayed open, until [room was reserved](../recovery/room-is-reserved.md) in a way that leaves the logs half.
 
 **Test.** `tests/system/disks/reserve_spares_a_run_that_fits.py`, which was seen to fail without the fix.
 

@@ -8,6 +8,7 @@
 #include "cluster/directive.hpp"
 #include "cluster/plan.hpp"
 #include "core/disk.hpp"
+#include "graph/cut.hpp"
 
 namespace tidelock {
 

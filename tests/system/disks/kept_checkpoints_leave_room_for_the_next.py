@@ -8,7 +8,7 @@ With `small` the state is 1 MiB, and it finishes. It needs `unshare`, and mounts
 The checkpoints that are kept for audits (StretchStore, the .rec files) are written for every stretch that the graph has passed, also far beyond the saved output, and hold tens
 of MiB on two disks. They take whatever a trim frees, and the checkpoint that would let the next trim go ahead does not fit what is set aside."""
 # Bug: 911
-# Open: by timing
+# Cases: late
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

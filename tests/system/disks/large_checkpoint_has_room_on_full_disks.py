@@ -2,9 +2,9 @@
 """963, with a state of 8 MiB. With `--retain` a run needs only so much room.
 
 Another program fills the disks while the graph is far beyond its last checkpoint. The next does not fit the 2 MiB that are set aside, so the input that has been read is
-never trimmed. It needs `unshare`, and mounts small file systems of its own."""
+never trimmed. With `restart`, every agent is restarted on its full disk. It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 968
-# Open: by timing
+# Cases: restart
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -41,6 +41,7 @@ with Lab() as c:
                 while True: f.write(bytes(1 << 20))
         threading.Thread(target=lambda: (send.rest.join(), send(N)), daemon=True).start()
         c.start("etcd")
+        for disk in disks * ("restart" in sys.argv): c.kill(disk.name); c.start(disk.name)
         last, since, x = None, time.time(), None
         while time.time() < since + 40 and not (x and x["state"] == "done"):
             time.sleep(1); need(x := until(c.status, 60), "status")

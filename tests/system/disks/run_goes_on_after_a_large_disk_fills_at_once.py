@@ -7,7 +7,6 @@ It needs `unshare` and 4 GB of memory, and mounts small file systems of its own.
 
 Reserve::want (linux/disk/reserve.cpp) asks for nothing while 1 GiB is free, and what it asks for is taken only by the next write to a log, which may come when the disk is full."""
 # Bug: 906
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

@@ -1,0 +1,33 @@
+# Room for the next checkpoint is reserved
+
+## The problem
+
+A run with `--retain` frees room by trimming, and trims only up to a checkpoint that is on disk. Once the disks were full, that checkpoint had no room, and the run stood for good with input that it need not keep.
+Three bugs showed it: another program filled the disk ([906](../bugs/906-no-room-set-aside-on-a-disk-filled-at-once.md)), the run's own outputs and records took whatever a trim freed ([911](../bugs/911-kept-checkpoints-take-the-next-ones-room.md)),
+or the state was simply over the 2 MiB that were set aside ([968](../bugs/968-large-checkpoint-has-no-room-on-full-disks.md)). A correlator's engines have more state than that.
+
+## What was tried
+
+| design | outcome |
+|---|---|
+| 2 MiB, taken once under 1 GiB is free | Too little for a real graph, and too late for a fast writer. |
+| Outputs crawl on full disks, and are trimmed past their checkpoint ([747](../bugs/747-output-takes-the-checkpoints-room.md)) | A race, which the checkpoint often lost. It also left output that no checkpoint led to. |
+| Room for two checkpoints of each run, on any disk | Stopped runs that would have fitted ([905](../bugs/905-reserve-stops-a-run-that-fits.md)), and agents that shared a disk starved each other ([907](../bugs/907-agents-on-one-disk-starve-each-other.md)). |
+| **Room for one, from the submission on, all or nothing** | Chosen. |
+
+## The rule
+
+Each machine asks its disk for the most that it may have to hold of one checkpoint (`agent/snapshots/checkpoint_room`). The figure comes from the graph, and is raised to what has been seen, since a stage need not declare its state.
+The disk holds the sum of the requests in one preallocated file with no name (`linux/disk/reserve`). That is the one mark: feeds, outputs, records and repairs all find the disk full unless the file is whole.
+
+- **Only a checkpoint for which trimming waits may use the room.** It lets the last one go, so the room becomes whole again. Any other would keep it, and the logs would wait for ever, as in [883](../bugs/883-checkpoint-takes-the-logs-last-room.md).
+- **The first checkpoint lets none go,** so until then the request is double.
+- **A request is granted whole or not at all, and must leave the logs half of the disk.** Part of a checkpoint's room gains nothing and costs the logs, which is what went wrong in 905 and 907.
+- **The file grows by 2 MiB at a time, beside the writers,** so that a large request does not pass for a hung disk, and agents on one disk see each other.
+
+This deleted both special cases of 747, the threshold of 1 GiB, and the rule for checkpoints of under 2 MiB.
+
+## What it costs
+
+A disk is full sooner, by up to four times the snapshots of one machine for each run. A run whose checkpoint is over a quarter of its disks gets no room, and can still stand.
+A file system without `O_TMPFILE` and `fallocate` keeps only the agent's own writes out. The simulator's disks keep no reserve, so the tests are those of `tests/system/disks`, on small real file systems.
