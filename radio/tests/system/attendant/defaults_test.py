@@ -23,7 +23,7 @@ class Defaults(Scratch):
         group, start = f"239.79.{os.getpid() & 255}", int(time.time()) + 15
         self.design("--inputs", 3, "--channels", 8, "--bandwidth", 64000, "--integration", 128, "--radius", 20,
                     "--start", time.strftime("%FT%T", time.gmtime(start)), "--source",
-                    f"tidelock receive --listen {{{group}.1+input}}:7148 --interface lo --sender 127.0.0.1 --hold 5")
+                    f"tidelock receive --listen {{{group}.1+input}}:7148 --interface lo --station 0 --hold 5")
         cluster = self.start()
         time.sleep(max(0, start - time.time()))
         digitisers = []
@@ -36,10 +36,10 @@ class Defaults(Scratch):
         self.assertAlmostEqual(status["lag_s"], since_the_start_s - status["round"] / status["scheduled_rate"], delta=1)
 
         digitisers[1].kill()
-        status = cluster.wait_until(lambda status: "feed ant1 is silent, while others get samples" in status["problems"])
         cluster.wait_until(lambda status: status["lag_s"] > 3)
+        status = cluster.wait_until(lambda seen: "feed ant1 is silent, while others get samples" in seen["problems"])
         cluster.wait_for_round(named(status["inputs"], "ant0")["acked"] + 5000)
-        status = cluster.wait_until(lambda status: [each["name"] for each in status["inputs"] if each["silent"]] == ["ant1"])
+        status = cluster.wait_until(lambda seen: [one["name"] for one in seen["inputs"] if one["silent"]] == ["ant1"])
         self.assertGreater(named(status["inputs"], "ant1")["flagged"], 5000)
         page = status["machines"][0]["page"] + "/metrics"
         cluster.wait_until(lambda _: b'feeds="ant1"} 1' in urllib.request.urlopen(page).read())
