@@ -12,8 +12,9 @@ void Silences::update(const Plan& plan, const Graph& graph, const RunReports& re
   for (LogId log = 0; log < feeds_.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
     const Holding* head = tail.state == TailState::open ? reports.holding(tail.head(), log) : nullptr;
-    if (head == nullptr || graph.nodes[graph.log(log).node].is_attended()) continue;
     Feed& feed = feeds_[log];
+    if (tail.state != TailState::open && !feed.is_silent) feed.heard_at = now;  // Its antenna is not to blame.
+    if (head == nullptr || graph.nodes[graph.log(log).node].is_attended()) continue;
     if (std::exchange(feed.epoch, tail.epoch) != tail.epoch) feed.samples = feed.flagged = 0;
     feed.end = std::max(head->committed, tail.first + head->flagged);
     const Round samples = feed.end - tail.first - head->flagged;
@@ -24,7 +25,7 @@ void Silences::update(const Plan& plan, const Graph& graph, const RunReports& re
   for (LogId log = 0; log < feeds_.size(); ++log) {
     Feed& feed = feeds_[log];
     const bool is_expected = plan.options.sources.contains(log) || feed.is_being_flagged;  // Senders may take turns.
-    feed.is_silent = is_expected && feed.epoch != 0 && feed.heard_at + kLeastSilence < liveliest.heard_at &&
+    feed.is_silent = is_expected && feed.epoch && feed.heard_at + kLeastSilence < liveliest.heard_at &&
                      feed.end + 1 < std::min(liveliest.end, plan.options.rounds);
   }
 }

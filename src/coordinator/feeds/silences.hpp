@@ -14,8 +14,8 @@ class Silences {
  private:
   struct Feed {
     Time heard_at{};
-    Epoch epoch = 0;
-    Round samples = 0;  // Rounds of that epoch with no flags.
+    std::optional<Epoch> epoch;  // Once its head has reported.
+    Round samples = 0;           // Rounds of that epoch with no flags.
     Round flagged = 0;
     Round end = 0;
     bool is_being_flagged = false;
