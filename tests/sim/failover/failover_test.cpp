@@ -219,7 +219,7 @@ TEST_F(Failover, ANodeThatFailsJustAsItsGraphIsSubmittedAgainDoesNotLeaveTheRunH
   const Plan& plan = cluster.plan();
   cluster.ask({Verb::submit, 0, plan.submission + 1, plan.name, plan.graph, plan.meaning, plan.options}, 5s);
   world.run_for(5s);
-  EXPECT_EQ(cluster.plan().state, RunState::failed_but_logging);
+  EXPECT_EQ(cluster.plan().state, RunState::failed);
 }
 
 TEST_F(Failover, RoutesRoundAnyHungDiskUntilItAnswers) {
@@ -321,7 +321,7 @@ TEST_F(Failover, AGraphThatCannotStartForWantOfMemoryFails) {
   computer(1).short_of_memory = true;
   cluster.submit(parse_graph(kPair, "pair.toml", cluster.workload().catalog), {.machines = 3});
   world.run_for(500ms);
-  EXPECT_EQ(cluster.plan().state, RunState::failed_but_logging);
+  EXPECT_EQ(cluster.plan().state, RunState::failed);
   EXPECT_EQ(cluster.plan().failure, "machine m1: out of memory");
 }
 
