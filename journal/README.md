@@ -500,7 +500,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [950: a change of command to where the packets had been turned lost 10 s more](bugs/950-change-to-a-new-address-waits.md)
 - [951: one stray from the future made a capture that was logged already exit 2](bugs/951-one-stray-fails-a-logged-capture.md)
 - [952: a capture whose clock was ahead had stamps that jumped believed](bugs/952-capture-believes-stamps-that-jump.md)
-- [953: A source under `su -` outlives its agent and keeper, if those are killed together](bugs/953-source-under-su-lives-on.md) **(open)**
+- [953: A source under `su -` outlives its agent and keeper, if those are killed together](bugs/953-source-under-su-lives-on.md)
 - [954: A second change of command, just before the first one's 30 s were over, lost samples](bugs/954-second-change-gets-no-time.md)
 - [955: The simulator took a rightful refusal for a wrong one](bugs/955-referee-misses-a-wait-for-a-disk.md)
 - [956: A file of marks that could not be read counted as having none](bugs/956-unreadable-marks-count-as-none.md)

@@ -1,11 +1,13 @@
 #include "linux/host/source_keeper.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <charconv>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -21,15 +23,18 @@ constexpr int kNewsFd = 3;
 constexpr Duration kLookPeriod = 500ms;
 
 // In case the keeper itself is killed, perhaps with its agent, the shell gets a process group and a watcher. When
-// descriptor 3 closes, that kills whatever has this source's environment, its brand or the keeper's session. Its own
-// command line does not name Tidelock, so that it is spared if all that do are killed.
+// descriptor 3 closes, that kills whatever the keeper last named there, whatever has this source's environment, its
+// brand or the keeper's session, and all their descendants. Its own command line does not name Tidelock, so that it is
+// spared if all that do are killed.
 constexpr const char* kShellPreamble =
     R"sh(( (export MARK="TIDELOCK_SOURCE=$TIDELOCK_SOURCE" SESSION=$PPID TIDELOCK_BRAND; unset TIDELOCK_SOURCE; )sh"
-    R"sh(exec /bin/sh -c 'read -r _ <&3; for pass in 1 2 3; do )sh"
-    R"sh(for each in $(printf "%s\n" "$MARK" | grep -lzxFf - /proc/[0-9]*/environ; )sh"
+    R"sh(exec /bin/sh -c 'known=^none; while read -r line <&3; do known=$line; done; for pass in 1 2 3; do )sh"
+    R"sh(all=; found=$(printf "%s\n" "$MARK" | grep -lzxFf - /proc/[0-9]*/environ; )sh"
     R"sh(grep -lE "^Max file locks +$TIDELOCK_BRAND " /proc/[0-9]*/limits; )sh"
-    R"sh(grep -lE "\) [^Z] [0-9]+ [0-9]+ $SESSION [^)]*\$" /proc/[0-9]*/stat); do )sh"
-    R"sh(each=${each#/proc/}; [ "${each%/*}" = $$ ] || kill -KILL "${each%/*}"; done; done; )sh"
+    R"sh(grep -lE -e "$known" -e "\) [^Z] [0-9]+ [0-9]+ $SESSION [^)]*\$" /proc/[0-9]*/stat); )sh"
+    R"sh(while [ "$found" ]; do parents=none; for each in $found; do each=${each#/proc/}; each=${each%/*}; )sh"
+    R"sh([ $each = $$ ] || all="$all $each" parents="$parents|$each"; done; )sh"
+    R"sh(found=$(grep -lE "\) [^Z] ($parents) [^)]*\$" /proc/[0-9]*/stat); done; kill -KILL $all; done; )sh"
     R"sh(kill -KILL 0') >/dev/null 2>&1 & ); )sh"
     R"sh(exec 3<&-; unset TIDELOCK_BRAND; tidelock() { "$TIDELOCK_PROGRAM" "$@"; })sh"
     "\n";
@@ -52,13 +57,17 @@ std::string brand_descendants() {
 struct Stat {
   char state = 0;
   pid_t parent = 0;
+  std::uint64_t start_time = 0;
 };
 
 Stat stat_of(pid_t pid) {
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
   Stat stat;
-  std::istringstream(line.substr(line.rfind(')') + 1)) >> stat.state >> stat.parent;
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  fields >> stat.state >> stat.parent;
+  for (int field = 5; field < 22; ++field) fields >> line;
+  fields >> stat.start_time;
   return stat;
 }
 
@@ -94,6 +103,16 @@ class Descendants {
   std::vector<pid_t> strangers_;
 };
 
+// Matches their lines in /proc, and by the time of its start no later process that gets one of their numbers.
+std::string pattern_for(const std::map<pid_t, Stat>& processes) {
+  std::string pattern = "^none";
+  for (const auto& [pid, stat] : processes) {
+    const std::string one = fmt::format(R"(|^{} .*\)( [^ ]+){{19}} {} [^)]*$)", pid, stat.start_time);
+    if (stat.start_time != 0 && pattern.size() + one.size() < PIPE_BUF) pattern += one;  // So it is written whole.
+  }
+  return pattern + "\n";
+}
+
 // One that forks meanwhile leaves an orphan, which comes to this process and is found the next time.
 void kill_descendants() {
   for (bool any = true; any;) {
@@ -127,9 +146,15 @@ int keep_source(const std::string& command) {
     const auto tell = [&] { std::ignore = write(kNewsFd, &news, sizeof news); };
     tell();
     Descendants descendants;
+    std::string named;
+    fcntl(lifeline.writing.get(), F_SETFL, O_NONBLOCK);  // The watcher may be frozen.
     const Ticker ticker(loop, kLookPeriod, [&] {
       int is_frozen = 0;
-      for (const auto& [pid, stat] : descendants.look()) {
+      const std::map<pid_t, Stat> found = descendants.look();
+      if (const std::string line = pattern_for(found);
+          line != named && write(lifeline.writing.get(), line.data(), line.size()) > 0)
+        named = line;
+      for (const auto& [pid, stat] : found) {
         if (stat.state == 'T') is_frozen = 1;
         if (stat.state == 'Z' && pid != shell.pid()) waitpid(pid, nullptr, WNOHANG);
       }
