@@ -11,12 +11,15 @@
 #
 # The first is a folder on each node's own disk: two copies on one shared file system are one copy. If the site wipes it
 # after a job, run `tidelock export` before the job ends. --no-kill keeps the job alive when it loses a node.
+#
+# If Slurm knows the switches (topology/tree), each agent takes the one that its node hangs from for its rack.
 set -eu
 [ $# -ge 2 ] || { echo "usage: sbatch [--nodes=N] $0 DIR --etcd URL --key FILE [AGENT OPTIONS]" >&2; exit 2; }
 
 # Starts the agent again after anything but a clean stop (0) or a mistake in its options (2).
 keep_agent_running='
   dir=$1; shift
+  case ${SLURM_TOPOLOGY_ADDR-} in *.*) switches=${SLURM_TOPOLOGY_ADDR%.*}; set -- --rack "${switches##*.}" "$@" ;; esac
   while :; do
     tidelock agent --name "$SLURMD_NODENAME" --dir "$dir/$SLURMD_NODENAME" --listen 0.0.0.0:0 "$@"
     case $? in 0) exit 0 ;; 2) exit 2 ;; esac

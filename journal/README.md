@@ -15,6 +15,7 @@ present ones. Begin with the first four.
 - [What one absent machine can hide from a mirror](recovery/one-absent-mirror.md)
 - [Model-checking the log's seal](recovery/log-seal-model.md)
 - [The quorum log: code each frame, and never wait for the slowest](recovery/quorum-log.md)
+- [Racks: one rule for machines and for what they share](racks.md)
 - [Model-checking the quorum log's seal](recovery/quorum-seal-model.md)
 - [Two old disks: prove that they are old, not how much they had](recovery/two-old-disks.md)
 - [Whose disk it is](recovery/whose-disk-it-is.md)

@@ -19,5 +19,7 @@ add_test(NAME simulator_keeps_them_on_crowded_machines COMMAND tidelock_sim --cr
 set_tests_properties(simulator_keeps_them_on_crowded_machines PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_them_through_audits_and_pins COMMAND tidelock_sim --analysts --seeds 150 --jobs 2)
 set_tests_properties(simulator_keeps_them_through_audits_and_pins PROPERTIES LABELS script PROCESSORS 2)
+add_test(NAME simulator_keeps_them_when_racks_are_lost COMMAND tidelock_sim --racks --seeds 300 --jobs 2)
+set_tests_properties(simulator_keeps_them_when_racks_are_lost PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_them_with_sources_and_senders COMMAND tidelock_sim --sources --seeds 300 --jobs 2)
 set_tests_properties(simulator_keeps_them_with_sources_and_senders PROPERTIES LABELS script PROCESSORS 2)

@@ -23,6 +23,7 @@ struct Options {
   bool shifts = false;
   bool analysts = false;
   bool sources = false;
+  bool racks = false;
   bool verbose = false;
 };
 
@@ -42,6 +43,7 @@ struct Board {
 
 // What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose).violation;
   if (options.sources) return run_sources_trial(seed, tally, options.verbose).violation;
   if (options.analysts) return run_analysts_trial(seed, tally, options.verbose).violation;
   if (options.operators) return run_operators_trial(seed, options.shifts, tally, options.verbose).violation;
@@ -108,6 +110,7 @@ int main(int argc, char** argv) {
                "With --operators: also recover from two machines that were away, without the rest");
   app.add_flag("--analysts", options.analysts, "As --operators, with pins, audits and replays too");
   app.add_flag("--sources", options.sources, "Have the cluster start sources, and senders draw heads");
+  app.add_flag("--racks", options.racks, "Put the machines of every seed in racks, which fail as a whole");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

@@ -41,7 +41,7 @@ BUGS = {
         "coordinator/facts/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
         "coordinator/logs/ensembles.cpp", "ensemble{.code = code_for(log, has_roomy_enough(log)",
-        "ensemble{.code = Code::choose(false, has_roomy_enough(log)"),
+        "ensemble{.code = code_for(LogLayout{}, has_roomy_enough(log)"),
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (
@@ -70,7 +70,7 @@ BUGS = {
     "rewind to a cut whose output is unsaved": (
         "coordinator/checkpoints/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
     "call a cut safe with one copy": (
-        "coordinator/checkpoints/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
+        "coordinator/checkpoints/cut_keeper.cpp", "&Copy::durable, enough_)", "&Copy::durable, 1)"),
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (
@@ -184,9 +184,22 @@ SOURCES_BUGS = {
         "log/layout.hpp", "logs[log].is_feed ? under_way() : !ended()", "!ended()"),
 }
 
+RACKS_BUGS = {
+    "put a shard too many into a rack": (
+        "graph/account.cpp", "fill(members, code.n, code.losses(), load, is_fit);", "fill(members, code.n, code.losses() + 1, load, is_fit);"),
+    "mend with no regard to racks": (
+        "coordinator/facts/survey.cpp", "&Holder::machine) >= most_in_a_rack) return true;", "&Holder::machine) >= most) return true;"),
+    "keep no shard twice where the racks are too few": (
+        "coordinator/facts/survey.cpp", "&Holder::machine) < spares) continue;", "&Holder::machine) <= spares) continue;"),
+    "keep every copy of a snapshot in one rack": (
+        "coordinator/checkpoints/keepers.cpp", ": racks_(reports.racks()) {",
+        ": racks_(std::vector<Racks::Site>(reports.racks().machines())) {"),
+}
+
 # By the simulator's option for the trials that can show them.
 KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS,
-         "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS, "--sources": SOURCES_BUGS}
+         "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS, "--sources": SOURCES_BUGS,
+         "--racks": RACKS_BUGS}
 
 
 def misfits(root=ROOT):
@@ -223,7 +236,7 @@ def hunt(simulator, seeds, jobs, kind, first=1):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded', 'operators', 'analysts' or 'sources' ones")
+    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded', 'operators', 'analysts', 'sources' or 'racks' ones")
     parser.add_argument("--seeds", type=int, default=20000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()

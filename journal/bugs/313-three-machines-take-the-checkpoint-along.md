@@ -1,9 +1,12 @@
 # 313: the graph stands still if three machines take every copy of its checkpoint along
 
-**Open.** If three machines are off at once, and have all copies of a checkpoint and of the input before it, the graph waits for one of them; the feeds go on, and nothing is lost. Bring one back.
+**Open.** If three machines are off at once, and have all copies of a checkpoint and of input from when the cluster had no others, the graph waits for one of them; the feeds go on, and nothing is lost. Bring one back.
 
-**Cause.** [The promise](../../docs/promises.md#when-it-makes-progress) asks only for the input since the last checkpoint. But a checkpoint is on three machines, and input from a time when
+**Cause.** [The promise](../../docs/promises.md#when-it-makes-progress) asks only for the input since the last checkpoint. But a checkpoint is on a few machines, and input from a time when
 the cluster was small is on as few.
+
+**The part that lost data is fixed.** With `--retain`, three neighbours had all copies of the checkpoint that stood in for trimmed input, which would itself have survived them.
+Such a checkpoint is now on `n` − `k` + 1 disks, far apart ([racks](../racks.md)). `AnyThree` in `tests/sim/logs/racks_test.cpp` tests that.
 
 **Why no fix is possible.** A node's state at round `r` depends on all of its input before `r`. So the machines that are up must have either a checkpoint and the input since, or all the input.
 The promise lets any two machines be the ones that are left, so all but one would need one of those, at every moment. A machine that has just joined has neither, and cannot have until something has been

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/service.hpp"
 #include "core/checked_file.hpp"
 #include "world/violation.hpp"
 
@@ -36,8 +37,18 @@ void Aftermath::act_as_operator() {
       gone_for_good.push_back(plan().machines[id].name);
   }
   const std::size_t in_service = cluster_.map().in_service();
-  if (in_service >= Code::kLeastCoded && in_service - gone_for_good.size() < 3 &&
-      std::ranges::any_of(plan().logs, &LogLayout::is_feed)) {
+  const auto is_left = [&](Machines rack) {
+    for (MachineId id = 0; id < plan().machines.size(); ++id) {
+      if (!is_gone(id) && is_in_service(cluster_.map(), id) && (rack & bit_of(plan().machines[id].name)) != 0)
+        return true;
+    }
+    return false;
+  };
+  // Likewise if all racks but one are.
+  const bool is_one_rack_left =
+      racks_of(cluster_.map()).can_lose_one() && std::ranges::count_if(scenario_.racks, is_left) < 2;
+  if (is_one_rack_left || (in_service >= Code::kLeastCoded && in_service - gone_for_good.size() < 3 &&
+                           std::ranges::any_of(plan().logs, &LogLayout::is_feed))) {
     ++tally_["machines forgotten, so that two may take input"];
     cluster_.ask({.verb = Verb::set_standing, .machine = gone_for_good[0], .standing = Standing::forgotten}, 10s);
     return;

@@ -73,6 +73,14 @@ bool Drives::snapshot_synced_twice(Round cut, NodeId node) const {
   return found != snapshots_.end() && std::popcount(found->second) >= 2;
 }
 
+std::vector<Machines> Drives::ever_synced_from(Round cut, NodeId node) const {
+  std::vector<Machines> holders;
+  for (auto each = snapshots_.lower_bound({cut, 0}); each != snapshots_.end(); ++each) {
+    if (each->first.second == node) holders.push_back(each->second);
+  }
+  return holders;
+}
+
 Drives::Stock Drives::stock_of(const Drive::Image& image) const {
   Stock stock;
   for (const auto& [path, content] : image) {
@@ -116,7 +124,7 @@ Spread Drives::spread_of(const Stocks& stocks, LogId log, const Segment& segment
   return spread;
 }
 
-std::vector<RoundSet> Drives::held(const Losses& losses) const {
+std::vector<RoundSet> Drives::held(const Losses& losses, Machines gone) const {
   const Stocks stocks = all_stock();
   const Plan& plan = cluster_.plan();
   std::vector<RoundSet> held(plan.logs.size());
@@ -125,7 +133,7 @@ std::vector<RoundSet> Drives::held(const Losses& losses) const {
       const auto history = records_.find({log, segment.epoch});
       const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.size());
       for (Round round = segment.rounds.first; round < end; ++round) {
-        if (spread_of(stocks, log, segment, round).survives(segment.code.k, losses(segment)))
+        if (spread_of(stocks, log, segment, round).survives(segment.code.k, losses(segment), gone))
           held[log].add({round, round + 1});
       }
     }
@@ -182,13 +190,13 @@ bool Drives::can_spare(const SimMachine& machine, const Drive::Image& image, boo
   return each_loss(now, after, is_safe) && keeps_snapshots(now, after, silently);
 }
 
-bool Drives::can_spare_both(const SimMachine& one, const SimMachine& other) const {
+bool Drives::can_spare_all(const std::vector<SimMachine*>& machines) const {
   const Stocks now = all_stock();
   Stocks after = now;
-  Machines both = 0;
-  for (const SimMachine* machine : {&one, &other}) {
+  Machines all = 0;
+  for (const SimMachine* machine : machines) {
     after[index_of(machine->computer().name())] = {};
-    both |= 1U << index_of(machine->computer().name());
+    all |= 1U << index_of(machine->computer().name());
   }
   // The coordinator may be about to forget a drained machine, a whole copy, or a second holder of some shard.
   Machines drained = 0;
@@ -197,11 +205,12 @@ bool Drives::can_spare_both(const SimMachine& one, const SimMachine& other) cons
   const auto is_safe = [&](LogId log, const Segment& segment, Round round, Spread left, Machines lost) {
     if (!was_redundant({log, segment.epoch}, round)) return true;
     if (std::popcount(lost) == 1) return left.survives(segment.code.k, 0);
+    if ((lost & ~all) != 0 || (std::popcount(lost) > 2 && segment.rounds.end == kForever)) return false;
     const Spread before = spread_of(now, log, segment, round);
-    if (segment.code.is_mirror()) return lost == both && segment.holders.size() == 3 && left.survives(1, 0, drained);
+    if (segment.code.is_mirror()) return segment.holders.size() == 3 && left.survives(1, 0, drained);
     for (Shard shard = 0; shard <= segment.code.n; ++shard)
       left.on[shard] *= shard != kWhole && left.on[shard] == before.on[shard];
-    return lost == both && left.survives(segment.code.k, 0, drained);
+    return left.survives(segment.code.k, 0, drained);
   };
   return each_loss(now, after, is_safe) && keeps_snapshots(now, after, false);
 }

@@ -20,15 +20,17 @@ class Drives {
   // Whether they have had enough to lose one of them.
   bool was_redundant(EpochKey key, Round round) const;
   bool snapshot_synced_twice(Round cut, NodeId node) const;
+  Spread ever_synced(EpochKey key, Round round) const { return records_.at(key).at(round).spread(); }
+  std::vector<Machines> ever_synced_from(Round cut, NodeId node) const;  // For each of its snapshots from there on.
 
   // By log, the rounds that its holders have now, in the right epoch, and would have after so many losses of a machine.
   using Losses = std::function<std::size_t(const Segment&)>;
-  std::vector<RoundSet> held(const Losses& losses) const;
+  std::vector<RoundSet> held(const Losses& losses, Machines gone = 0) const;
   // Whether the run keeps all that cannot be made again if this machine's drive comes to hold just `after`.
   // It errs towards no. With `silently`, the machine will not know, so even unacknowledged records count.
   bool can_spare(const SimMachine& machine, const Drive::Image& after, bool silently) const;
-  // Likewise if both are emptied at once.
-  bool can_spare_both(const SimMachine& one, const SimMachine& other) const;
+  // Likewise if all these are emptied at once.
+  bool can_spare_all(const std::vector<SimMachine*>& machines) const;
   // How many drives have a record of the round in that epoch, sound or not.
   std::size_t traces(EpochKey key, Round round) const;
   // Damages every copy of the round.

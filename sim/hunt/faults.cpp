@@ -43,7 +43,7 @@ std::string Nemesis::lose_two() {
   SimMachine& one = victim();
   SimMachine& other = victim();
   if (&one == &other || is_gone(one.computer().name()) || is_gone(other.computer().name())) return {};
-  if (cluster_.plan().logs.empty() || !referee_.drives().can_spare_both(one, other)) return {};
+  if (cluster_.plan().logs.empty() || !referee_.drives().can_spare_all({&one, &other})) return {};
   for (SimMachine* machine : {&one, &other}) {
     machine->computer().cut_power();
     machine->computer().drive().restore({});

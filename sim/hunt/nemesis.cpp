@@ -60,6 +60,12 @@ void Nemesis::choose_kinds() {
                    {"lose two disks", &Nemesis::lose_two},
                    {"strand an output", &Nemesis::strand_output}});
   }
+  for (std::size_t i = 0, count = 1 + kinds_.size() / 6; i < count && !scenario_.racks.empty() && !scenario_.lasting;
+       ++i) {
+    add_some(0.7, {{"cut a rack's power", &Nemesis::cut_rack_power},
+                   {"isolate a rack", &Nemesis::isolate_rack},
+                   {"lose a rack", &Nemesis::lose_rack}});
+  }
   if (scenario_.rivals) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 4, {"start a rival", &Nemesis::start_rival});
   if (scenario_.erasure) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 3, {"erase rounds", &Nemesis::erase_rounds});
 }
@@ -77,9 +83,11 @@ void Nemesis::plan_lasting_fault() {
                                       {"lasting: hang a disk", &Nemesis::hang_disk},
                                       {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
                                       {"lasting: cut the power", &Nemesis::cut_power}};
+  static constexpr Kind kLostRack{"lasting: lose a rack", &Nemesis::lose_rack_unchecked};
   world_.after(random_.between(0ms, scenario_.storm / 3), striking_.guard([this] {
     never_undo_ = true;
-    const bool struck = !cluster_.plan().logs.empty() && strike(random_.pick(kLasting));
+    const bool takes_a_rack = scenario_.racks.size() >= 3 && random_.chance(0.7);
+    const bool struck = !cluster_.plan().logs.empty() && strike(takes_a_rack ? kLostRack : random_.pick(kLasting));
     never_undo_ = false;
     if (!struck) plan_lasting_fault();
   }));
@@ -106,12 +114,15 @@ void Nemesis::on_new_plan() {
 
 bool Nemesis::strike(const Kind& kind) {
   const std::string what = (this->*kind.fault)();
-  if (what.empty()) return false;
-  spdlog::warn("FAULT {}: {}", kind.name, what);
-  ++tally_[std::string("fault: ") + kind.name];
+  if (!what.empty()) note_fault(kind.name, what);
+  return !what.empty();
+}
+
+void Nemesis::note_fault(const char* name, const std::string& what) {
+  spdlog::warn("FAULT {}: {}", name, what);
+  ++tally_[std::string("fault: ") + name];
   has_struck_ = true;
   generation_at_last_fault_ = cluster_.plan().generation;
-  return true;
 }
 
 void Nemesis::ease_off() {

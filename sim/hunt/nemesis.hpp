@@ -33,6 +33,7 @@ class Nemesis : public Outages {
   void strike_now_and_then();
   void back_up_now_and_then();
   bool strike(const Kind& kind);
+  void note_fault(const char* name, const std::string& what);
   std::string swap_drive(SimMachine& machine, const Drive::Image& image);
 
   std::string kill_node();
@@ -52,6 +53,14 @@ class Nemesis : public Outages {
   std::string erase_rounds();
   std::string drain();
   std::string rebalance();
+
+  std::vector<SimMachine*> any_rack();
+  std::string destroy(const std::vector<SimMachine*>& rack, bool for_good);
+  std::string cut_rack_power();
+  std::string isolate_rack();
+  std::string lose_rack();
+  std::string lose_rack_unchecked();
+  void lose_rack_once_allowed(std::int64_t stale_ms);  // The status of that time does not count.
 
   const Scenario& scenario_;
   Referee& referee_;

@@ -44,12 +44,18 @@ void PlanJudge::judge_catching_up(const LogLayout& before, const LogLayout& layo
 void PlanJudge::judge_codes() const {
   const std::size_t machines = scenario_.options.machines;
   if (machines < 5 || !std::ranges::all_of(plan().machines, &Machine::up)) return;
-  const std::size_t shards = std::min<std::size_t>(machines, 10);
+  std::vector<std::size_t> sizes(scenario_.racks.size());
+  std::ranges::transform(scenario_.racks, sizes.begin(), [](Machines rack) { return std::popcount(rack); });
+  if (sizes.size() < 3) sizes.assign(machines, 1);
+  std::size_t most = 0;
+  for (const std::size_t size : sizes) most = std::min<std::size_t>(most + std::min<std::size_t>(size, 2), 10);
+  // A rack that is much smaller than another need not be in every ensemble.
+  const std::size_t least = 2 * std::ranges::max(sizes) <= 3 * std::ranges::min(sizes) ? most : 4;
   for (const LogLayout& layout : plan().logs) {
     if (!layout.is_feed || layout.tail.state != TailState::open || layout.tail.epoch != Tail{}.epoch) continue;
     const Code code = layout.tail.ensemble.code;
-    check(code.n == shards && code.k == shards - 3, "coded", "{} is coded {} of {} on {} machines", layout.title(),
-          code.k, code.n, machines);
+    check(code.n >= least && code.n <= most && code.k == code.n - 3, "coded", "{} is coded {} of {} on {} machines",
+          layout.title(), code.k, code.n, machines);
     ++tally_[fmt::format("plans with a feed coded {} of {}", code.k, code.n)];
   }
 }

@@ -56,13 +56,33 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   return scenario;
 }
 
+void Scenario::add_racks(Random& random) {
+  racks.resize(random.chance(0.05) ? 2 : random.chance(0.5) ? 3 : random.between(4, 6));
+  const std::size_t most = random.chance(0.5) ? 2 * racks.size() : 13;
+  options.machines = std::max<std::uint32_t>(options.machines, random.between(racks.size(), most));
+  const bool is_even = random.chance(0.5);
+  for (std::size_t i = 0; i < options.machines; ++i)
+    racks[is_even ? i * racks.size() / options.machines : i < racks.size() ? i : random.below(racks.size())] |= 1U << i;
+  for (const Machines rack : std::span(racks).subspan(1))
+    unnamed |= std::has_single_bit(rack) && random.chance(0.5) ? rack : 0;
+  lasting = !erasure && racks.size() >= 3 && random.chance(0.3);
+}
+
+std::string Scenario::rack_name(std::size_t machine) const {
+  const auto rack = std::ranges::find_if(racks, [&](Machines each) { return ((each & ~unnamed) >> machine & 1) != 0; });
+  return rack == racks.end() ? "" : fmt::format("r{}", rack - racks.begin());
+}
+
 std::string Scenario::describe() const {
+  std::string in_racks = racks.empty() ? "" : ", in racks";
+  for (std::size_t i = 0; i < options.machines && !racks.empty(); ++i)
+    in_racks += rack_name(i).empty() ? " -" : " " + rack_name(i);
   return fmt::format(
-      "{}{} machines of {} cores{}, {} rounds, pacing {}, rate {:.0f}, retain {}, faults for {:.1f} s{}{}{}",
+      "{}{} machines of {} cores{}, {} rounds, pacing {}, rate {:.0f}, retain {}, faults for {:.1f} s{}{}{}{}",
       graph.text, options.machines, cores, cores_are == Cores::shared_by_all ? " in all" : "", options.rounds,
       static_cast<int>(options.clock.pacing), options.clock.rate,
       options.retain == kForever ? "all" : std::to_string(options.retain), to_seconds(storm),
-      rivals ? ", rival clients" : "", erasure ? ", every copy destroyed" : "", lasting ? ", one lasts" : "");
+      rivals ? ", rival clients" : "", erasure ? ", every copy destroyed" : "", lasting ? ", one lasts" : "", in_racks);
 }
 
 }  // namespace tidelock::sim

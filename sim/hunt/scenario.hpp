@@ -3,6 +3,7 @@
 
 #include "cluster/plan.hpp"
 #include "graph/catalog.hpp"
+#include "hunt/spread.hpp"
 #include "world/random.hpp"
 
 namespace tidelock::sim {
@@ -21,10 +22,15 @@ struct Scenario {
   bool rivals = false;               // Clients compete for the feeds, with different bytes.
   bool erasure = false;              // Every copy of some rounds is destroyed.
   bool lasting = false;              // One fault does not end until the run has. The others are mild.
-  bool has_hosts = false;  // Each machine is a host of its own, and each client says that it is on one of them.
+  bool has_hosts = false;       // Each machine is a host of its own, and each client says that it is on one of them.
+  std::vector<Machines> racks;  // All the machines, or none.
+  Machines unnamed = 0;         // Each is alone in its rack, and its agent names none.
 
   // A crowded one has enough nodes on a machine for them to take turns, and for their links to borrow memory.
   static Scenario draw(Random& random, const Catalog& catalog, bool crowded);
+  // It may add machines.
+  void add_racks(Random& random);
+  std::string rack_name(std::size_t machine) const;
   std::string describe() const;
 };
 

@@ -4,12 +4,14 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <string>
 
 #include "core/code.hpp"
 
 namespace tidelock::sim {
 
 using Machines = std::uint32_t;  // A bit for each.
+inline Machines bit_of(const std::string& machine) { return 1U << std::stoul(machine.substr(1)); }
 
 struct Spread {
   std::array<Machines, Code::kWidest + 1> on{};  // By shard.

@@ -5,6 +5,7 @@
 #include "hunt/breakdown.hpp"
 #include "hunt/narrator.hpp"
 #include "hunt/plan_judge.hpp"
+#include "hunt/rack_judge.hpp"
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kTimeToRecover = 120s;
 constexpr Generation kMostRewinds = 20;  // Bad weather causes some without any fault.
 constexpr Duration kLookPeriod = 500ms;
+constexpr double kShareInRacks = 0.1;
 
 class Trial {
  public:
@@ -21,14 +23,16 @@ class Trial {
     for (Computer& computer : world_.computers()) computer.kill_all();
   }
 
-  void run(bool crowded, bool with_sources) {
+  void run(bool crowded, bool with_sources, bool in_racks) {
     scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog, crowded);
+    if (in_racks || (!crowded && world_.random().chance(kShareInRacks))) scenario_.add_racks(world_.random());
     if (with_sources) Antennas::add_sources(scenario_, world_.random());
     antennas_.emplace(cluster_, scenario_, tally_);
     spdlog::info("{}", scenario_.describe());
     add_machines();
     referee_.emplace(cluster_, scenario_);
     judge_.emplace(cluster_, scenario_, *referee_, tally_);
+    rack_judge_.emplace(cluster_, scenario_, *referee_, tally_);
     clients_.emplace(cluster_, scenario_, *referee_);
     if (with_sources && !scenario_.graph.feeds.empty() && world_.random().chance(0.3))
       breakdown_.emplace(cluster_, scenario_, tally_);
@@ -60,6 +64,7 @@ class Trial {
       if (scenario_.cores_are == Cores::each_machines_own) config.core_set = i + 1;
       if (scenario_.cores_are == Cores::shared_by_all) config.core_set = 1;
       if (scenario_.has_hosts) config.host = i + 1;
+      config.rack = scenario_.rack_name(i);
       cluster_.add_machines(1, config);
     }
   }
@@ -76,6 +81,7 @@ class Trial {
     clients_->on_new_plan();
     judge_->judge_plan(before);
     if (breakdown_) breakdown_->judge_plan(before);
+    rack_judge_->judge_plan(before);
     if (before.has_started() && before.home != plan().home && before.rebalance == plan().rebalance)
       ++tally_["feeds drawn to senders"];
     if (!nemesis_ || !nemesis_->has_struck()) judge_->judge_codes();
@@ -93,7 +99,11 @@ class Trial {
   void recover() {
     Aftermath aftermath(cluster_, scenario_, *referee_, *clients_, *nemesis_, tally_);
     const Time began = world_.now();
-    for (std::string awaited = aftermath.still_awaited(); !awaited.empty(); awaited = aftermath.still_awaited()) {
+    const auto still_awaited = [&] {
+      const std::string awaited = aftermath.still_awaited();
+      return awaited.empty() ? rack_judge_->still_awaited() : awaited;
+    };
+    for (std::string awaited = still_awaited(); !awaited.empty(); awaited = still_awaited()) {
       if (world_.now() - began > kTimeToRecover) {
         spdlog::info("{}\n{}", to_text(clients_->status()), to_json(clients_->status()));
         check(false, "finishes", "{}", awaited);
@@ -112,6 +122,7 @@ class Trial {
   std::optional<Antennas> antennas_;
   std::optional<Referee> referee_;
   std::optional<PlanJudge> judge_;
+  std::optional<RackJudge> rack_judge_;
   std::optional<Clients> clients_;
   std::optional<Breakdown> breakdown_;
   std::optional<Nemesis> nemesis_;
@@ -120,11 +131,15 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose) {
-  return verdict_on<Trial>(seed, tally, verbose, crowded, false);
+  return verdict_on<Trial>(seed, tally, verbose, crowded, false, false);
 }
 
 Verdict run_sources_trial(std::uint64_t seed, Tally& tally, bool verbose) {
-  return verdict_on<Trial>(seed, tally, verbose, false, true);
+  return verdict_on<Trial>(seed, tally, verbose, false, true, false);
+}
+
+Verdict run_racks_trial(std::uint64_t seed, bool with_sources, Tally& tally, bool verbose) {
+  return verdict_on<Trial>(seed, tally, verbose, false, with_sources, true);
 }
 
 }  // namespace tidelock::sim

@@ -28,5 +28,7 @@ Verdict verdict_on(std::uint64_t seed, Tally& tally, bool verbose, auto... setti
 Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose = false);
 // The cluster starts the sources of some feeds, and the clients of the others draw their heads.
 Verdict run_sources_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
+// Both draw racks now and then. This one always does.
+Verdict run_racks_trial(std::uint64_t seed, bool with_sources, Tally& tally, bool verbose = false);
 
 }  // namespace tidelock::sim

@@ -1,4 +1,4 @@
-// The checkpoint lane. A machine that wants snapshots asks for them: a buddy does so to keep the second copy, and a
+// The checkpoint lane. A machine that wants snapshots asks for them: a keeper does so to hold another copy, and a
 // node's new machine does so to restore it. Only a replay's client gives them unasked.
 #pragma once
 

@@ -5,6 +5,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cluster/rack_loss.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -55,6 +57,10 @@ Json to_json(const RoundSet& rounds) {
 Json to_json(const std::optional<Holdback>& holdback) {
   if (!holdback) return nullptr;
   return {{"kind", holdback->kind}, {"name", holdback->name}, {"reason", holdback->reason}};
+}
+
+Json to_json(const RackLoss& loss) {
+  return {{"count", loss.racks}, {"can_lose_one", loss.is_bearable()}, {"why_not", loss.why_not}};
 }
 
 Json to_json(const std::optional<Straggler>& straggler) {
@@ -261,6 +267,7 @@ std::string to_json(const Status& status) {
             {"kept_checkpoints", status.kept.stretches.count()},
             {"pins", to_json(status.pins)},
             {"standing_by", names_of(status, status.standing_by())},
+            {"racks", to_json(rack_loss(status))},
             {"rerun", rerun_of(status)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
@@ -271,6 +278,7 @@ std::string to_json(const Status& status) {
                                 {"up", machine.up},
                                 {"pid", pid},
                                 {"address", machine.address},
+                                {"rack", machine.rack},
                                 {"free_bytes", free_bytes},
                                 {"drained", standing == Standing::drained},
                                 {"needed_for", needed_for},
@@ -350,6 +358,8 @@ std::string to_text(const Status& status) {
     text += fmt::format("machine {} is {}{}\n", each.machine.name,
                         each.needed_for.empty() ? "drained" : "draining, and still needed for ", each.needed_for);
   }
+  if (const RackLoss loss = rack_loss(status); loss.racks > 0 || status.machines.size() >= Code::kLeastCoded)
+    text += fmt::format("racks: {}\n", loss.to_text());
   if (const std::vector<MachineId> idle = status.standing_by(); !idle.empty())
     text +=
         fmt::format("standing by, with no node and no log of this run: {}\n", fmt::join(names_of(status, idle), ", "));

@@ -116,10 +116,11 @@ struct Status {
   std::optional<double> room_s;  // For how much longer the disks can take the feeds of a run that has failed.
   Round sampled = kForever;      // How many rounds of input there can be by now.
   bool expiring = false;         // It is about to outlast its graph.
+  bool is_redundant = false;     // All that any run needs has been seen on enough machines and racks, standbys too.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
             kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
-            room_s, sampled, expiring)
+            room_s, sampled, expiring, is_redundant)
 
   void check() const;
 

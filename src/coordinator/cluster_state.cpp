@@ -144,6 +144,8 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
     if (id < map.machines.size() && map.standing(id) == Standing::in_service)
       status.problems.push_back(fmt::format("machine {} is late with its report", map.machines[id].name));
   }
+  const auto is_met = [](const RunNeeds& each) { return std::ranges::none_of(each.needs, &Need::is_a_problem); };
+  status.is_redundant = detector.late().empty() && std::ranges::all_of(all, is_met);
   status.runs = list_runs(*this, map, all_runs);
   describe_other_runs(all, status);
   describe_forks(index.undeleted(map), status);

@@ -11,6 +11,9 @@ namespace {
 constexpr double kLeastShare = 0.01;
 constexpr double kNoise = 1.25;    // Two measurements of one machine's network differ by this much.
 constexpr double kMuchBusier = 3;  // In strain added, which is a quarter more in time.
+// Without racks, names that are within this part of the cluster of each other are neighbours.
+constexpr std::size_t kNeighbourhoods = 15;
+constexpr std::size_t kMostNeighbours = 2;
 
 // A machine is believed if it says that it is slow, but is taken for fast only beyond the noise. A trace of its claim
 // is left, so that those that claim most are chosen first.
@@ -31,8 +34,16 @@ std::size_t full_feeds(const Graph& graph) {
 
 }  // namespace
 
+Racks racks_of(std::span<const Candidate> machines) {
+  std::vector<Racks::Site> sites;
+  for (const Candidate& machine : machines) sites.push_back({machine.name, machine.rack, machine.in_service});
+  return Racks(sites);
+}
+
 Account::Account(const Graph& graph, std::span<const Candidate> machines)
     : graph_(&graph),
+      racks_(racks_of(machines)),
+      seats_(racks_, [&](MachineId id) { return machines[id].usable; }),
       apart_(loads_apart(graph)),
       is_slow_(machines.size()),
       load_(machines.size()),
@@ -64,10 +75,6 @@ Account::Account(const Graph& graph, std::span<const Candidate> machines)
   }
   find_slow_spares(machines, usual_mbit_s);
   find_intake_limits();
-}
-
-Code Account::code_of(LogId log) const {
-  return Code::choose(graph_->is_feed(log), std::max<std::size_t>(usable_.size(), 2));
 }
 
 void Account::find_slow_spares(std::span<const Candidate> machines, double usual_mbit_s) {
@@ -136,40 +143,59 @@ void Account::add_nodes(std::span<const MachineId> placement) {
   for (NodeId node = 0; node < placement.size(); ++node) add(placement[node], apart_[node]);
 }
 
-std::vector<MachineId> Account::least_strained(const Load& load, std::size_t count, MachineId after,
-                                               const Filter& is_eligible) const {
-  // Ties go to those that follow `after`, so that ensembles overlap evenly.
-  std::vector<std::tuple<bool, double, std::size_t>> offers;
+void Account::fill(std::vector<MachineId>& company, std::size_t count, std::size_t most_in_a_rack, const Load& load,
+                   const Filter& is_eligible) const {
+  struct Offer {
+    MachineId machine;
+    bool is_idle_and_slow;
+    double cost;
+    std::size_t in_its_rack = 0;
+    std::size_t neighbours = 0;
+  };
+  if (company.size() >= count) return;
+  std::vector<Offer> offers;  // Ties go to the first, so that ensembles overlap evenly.
   offers.reserve(size());
-  for (std::size_t step = 1; step <= size(); ++step) {
-    const auto id = static_cast<MachineId>((after + step) % size());
-    if (is_eligible(id)) offers.emplace_back(is_slow_[id] && load_[id].nodes == 0, strain_added(id, load), step);
+  for (std::size_t step = 0; step < size(); ++step) {
+    const MachineId id = racks_.away_from(company.empty() ? 0 : company.front(), step);
+    if (is_eligible(id) && std::ranges::count(company, id) == 0)
+      offers.push_back({id, is_slow_[id] && load_[id].nodes == 0, strain_added(id, load)});
   }
-  count = std::min(count, offers.size());
-  std::ranges::partial_sort(offers, offers.begin() + static_cast<std::ptrdiff_t>(count));
-  std::vector<MachineId> best;
-  for (const auto& offer : std::span(offers).first(count)) best.push_back((after + std::get<2>(offer)) % size());
-  return best;
+  const std::size_t reach = racks_.can_lose_one() ? 0 : size() / kNeighbourhoods;
+  std::size_t weighed = 0;
+  while (company.size() < count && !offers.empty()) {
+    for (; weighed < company.size(); ++weighed) {
+      for (Offer& offer : offers) {
+        if (racks_.of(offer.machine) == racks_.of(company[weighed])) ++offer.in_its_rack;
+        if (racks_.distance(offer.machine, company[weighed]) < reach) ++offer.neighbours;
+      }
+    }
+    const auto best = std::ranges::min_element(offers, {}, [&](const Offer& offer) {
+      return std::tuple(offer.in_its_rack >= most_in_a_rack, offer.is_idle_and_slow,
+                        offer.neighbours >= std::min(most_in_a_rack, kMostNeighbours), offer.cost);
+    });
+    company.push_back(best->machine);
+    offers.erase(best);
+  }
 }
 
 std::vector<MachineId> Account::add_ensemble(std::uint32_t frame_bytes, Code code, std::span<const MachineId> wished,
                                              const Filter& is_fit) {
   const Load load = holding(frame_bytes, code);
-  std::vector<MachineId> best = least_strained(load, code.n + wished.size(), wished.front(), is_fit);
-  const auto other = std::ranges::find_if(best, [&](MachineId id) { return std::ranges::count(wished, id) == 0; });
   // A machine that has taken on a lost one's feed has no bandwidth left for the shards of others.
+  std::vector<MachineId> other;
+  if (!code.is_mirror() && wished.size() > 1)
+    fill(other, 1, 1, load, [&](MachineId id) { return is_fit(id) && std::ranges::count(wished, id) == 0; });
   const auto is_overworked = [&](MachineId id) {
-    return !code.is_mirror() && id != wished.front() && other != best.end() &&
-           strain_added(id, load) > kMuchBusier * strain_added(*other, load);
+    return id != wished.front() && !other.empty() &&
+           strain_added(id, load) > kMuchBusier * strain_added(other.front(), load);
   };
   std::vector<MachineId> members;
-  const auto take = [&](MachineId id) {
-    if (members.size() < code.n && std::ranges::count(members, id) == 0) members.push_back(id);
-  };
   for (const MachineId id : wished) {
-    if (is_fit(id) && !is_overworked(id)) take(id);
+    if (members.size() < code.n && std::ranges::count(members, id) == 0 && is_fit(id) && !is_overworked(id) &&
+        racks_.beside(id, members) < code.losses())
+      members.push_back(id);
   }
-  std::ranges::for_each(best, take);
+  fill(members, code.n, code.losses(), load, is_fit);
   TL_ASSERT(members.size() == code.n);
   for (const MachineId id : std::span(members).subspan(1)) add(id, load);
   return members;

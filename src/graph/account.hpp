@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 
+#include "core/racks.hpp"
 #include "graph/capacity.hpp"
 
 namespace tidelock {
@@ -17,7 +18,11 @@ struct Candidate {
   std::string host;  // Machines that name the same one share its cores. May be empty.
   Bandwidth bandwidth;
   double share = 1;  // Of its cores, that can be counted on.
+  std::string rack;
+  bool in_service = true;  // It would be usable, if it were up and well.
 };
+
+Racks racks_of(std::span<const Candidate> machines);
 
 class Account {
  public:
@@ -31,6 +36,8 @@ class Account {
   bool on_one_host() const { return on_one_host_; }
   std::size_t size() const { return load_.size(); }
   const std::vector<MachineId>& usable() const { return usable_; }
+  const Racks& racks() const { return racks_; }
+  Code code_of(LogId log) const { return seats_.code(graph_->is_feed(log), usable_.size()); }
   const Capacity& capacity(MachineId machine) const { return capacity_[machine]; }
   // By node, each on a machine of its own, with the heads of its logs.
   const std::vector<Load>& apart() const { return apart_; }
@@ -52,22 +59,25 @@ class Account {
   void leave_room_for_shards() { limit_intake(nodes_bytes_in_); }
 
   // Chooses a log's ensemble, head first, and adds the other members' load. It takes as many of `wished` as it can, the
-  // first as the head. There must be enough machines that are fit.
+  // first as the head. There must be enough machines that are fit. No rack gets more than the code may lose, if their
+  // racks allow for that.
   std::vector<MachineId> add_ensemble(std::uint32_t frame_bytes, Code code, std::span<const MachineId> wished,
                                       const Filter& is_fit);
   // As a run that starts gets them, if no disk is full.
   void add_ensembles(std::span<const MachineId> placement);
-  // Up to `count` machines that can best take the load, best first. A slow spare with no node comes last.
-  std::vector<MachineId> least_strained(const Load& load, std::size_t count, MachineId after,
-                                        const Filter& is_eligible) const;
+  // Adds eligible machines to `company` until it has `count`, or none is left. They are those that can best take the
+  // load, and have few neighbours in it. A slow spare with no node comes late, and one whose rack is full comes last.
+  void fill(std::vector<MachineId>& company, std::size_t count, std::size_t most_in_a_rack, const Load& load,
+            const Filter& is_eligible) const;
 
  private:
-  Code code_of(LogId log) const;
   void find_slow_spares(std::span<const Candidate> machines, double usual_mbit_s);
   void find_intake_limits();
   void limit_intake(double bytes);
 
   const Graph* graph_;
+  Racks racks_;
+  Seats seats_;  // Of those that are usable.
   bool on_one_host_ = false;
   std::vector<MachineId> usable_;
   std::vector<MachineId> slow_spares_;

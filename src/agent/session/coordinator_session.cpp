@@ -141,13 +141,19 @@ void CoordinatorSession::send_offer(const PlanOffer& offer) {
 
 Duration CoordinatorSession::grace() const { return grace_for_logs(follower_.map()); }
 
-// Machines take turns to step in, so that they do not all write to etcd at once.
+// Machines take turns to step in, so that they do not all write to etcd at once. Those in the coordinator's rack come
+// last, since they may have gone with it.
 Duration CoordinatorSession::turn() const {
   const ClusterMap& map = follower_.map();
+  const auto is_beside_it = [&](const Machine& machine) {
+    return !machine.rack.empty() && machine.rack == map.coordinator.rack;
+  };
   int rank = 0;
+  bool is_earlier = true;
   for (const Machine& machine : map.machines) {
-    if (machine.name == self_.name) break;
-    rank += machine.up && machine.name != map.coordinator.name ? 1 : 0;
+    is_earlier &= machine.name != self_.name;
+    const bool goes_first = is_beside_it(machine) == is_beside_it(self_) ? is_earlier : is_beside_it(self_);
+    rank += goes_first && machine.up && machine.name != map.coordinator.name ? 1 : 0;
   }
   return std::min(rank, kFirstTurns) * kTurnLength + std::max(rank - kFirstTurns, 0) * 5ms;
 }

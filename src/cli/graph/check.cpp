@@ -5,12 +5,13 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "cli/command.hpp"
 #include "cli/graph/traffic.hpp"
 #include "clock/ticks.hpp"
-#include "core/code.hpp"
+#include "cluster/rack_loss.hpp"
 #include "graph/best_rate.hpp"
 #include "graph/placement.hpp"
 #include "graph/skew.hpp"
@@ -26,6 +27,7 @@ struct Options {
   std::uint32_t machines = 0;
   std::uint32_t cores = 4;
   std::vector<std::uint32_t> network_mbit_s;
+  std::vector<std::uint32_t> racks;  // How many there are, or the size of each.
 };
 
 std::string in_units(double bytes) {
@@ -35,19 +37,42 @@ std::string in_units(double bytes) {
   return fmt::format("{:.3g} {}", bytes, kUnits[unit]);
 }
 
-void print_resources(const Graph& graph, std::size_t machines) {
+bool is_up(MachineId) { return true; }
+
+void print_resources(const Graph& graph, const Racks& racks) {
+  const std::size_t machines = racks.machines();
+  const Seats seats(racks, is_up);
   double link_bytes = 0, state_bytes = 0, logged_bytes = 0;
   for (const LinkSpec& link : graph.links) link_bytes += static_cast<double>(link.bound) * link.frame_bytes;
   for (const NodeSpec& node : graph.nodes) state_bytes += static_cast<double>(node.state_bytes);
   for (LogId log = 0; log < graph.log_count(); ++log) {
-    const Code code = Code::choose(graph.is_feed(log), machines);
+    const Code code = seats.code(graph.is_feed(log), machines);
     logged_bytes += static_cast<double>(graph.log(log).frame_bytes) * code.n / code.k;
   }
   fmt::print("memory  {} in links and {} of state, before checkpoints\n", in_units(link_bytes), in_units(state_bytes));
   fmt::print("disk    {} a round for feeds and outputs, with their redundancy on {} machines", in_units(logged_bytes),
              machines);
   if (graph.rate > 0) fmt::print(": {} an hour", in_units(logged_bytes * graph.rate * 3600));
+  fmt::print("\nracks   {}", rack_loss(racks, machines, is_up).to_text());
+  const Code code = seats.code(true, machines);
+  if (racks.declared() == 0) fmt::print("; see --racks");
+  if (racks.can_lose_one() && !graph.feeds.empty())
+    fmt::print("; a feed has {} {}, at most {} in a rack", code.n, code.is_mirror() ? "copies" : "shards",
+               code.losses());
   fmt::print("\n");
+}
+
+// By machine; nothing if none is declared.
+std::vector<std::string> rack_names(const Options& options) {
+  const std::vector<std::uint32_t>& racks = options.racks;
+  const std::uint64_t sum = std::accumulate(racks.begin(), racks.end(), std::uint64_t{0});
+  if (sum > options.machines || (racks.size() > 1 && sum < options.machines))
+    throw BadInput("give --machines, and as --racks either how many racks they fill, or sizes that add up to them");
+  std::vector<std::string> names;
+  for (std::size_t i = 0; racks.size() == 1 && i < options.machines; ++i)
+    names.push_back(std::to_string(i * sum / options.machines));
+  for (std::size_t rack = 0; names.size() < sum; ++rack) names.insert(names.end(), racks[rack], std::to_string(rack));
+  return names;
 }
 
 using Placement = std::vector<MachineId>;  // Empty without a number of machines.
@@ -56,10 +81,12 @@ std::vector<Candidate> machines_of(const Options& options) {
   const std::vector<std::uint32_t>& speeds = options.network_mbit_s;
   if (speeds.size() > options.machines || (speeds.size() > 1 && speeds.size() < options.machines))
     throw BadInput("give --machines, and one --network-mbit for all of them or one for each");
+  const std::vector<std::string> racks = rack_names(options);
   std::vector<Candidate> machines;
   for (std::uint32_t i = 0; i < options.machines; ++i) {
     machines.push_back({fmt::format("m{}", i), options.cores, true});
     if (!speeds.empty()) machines.back().bandwidth.network_mbit_s = speeds[i % speeds.size()];
+    if (!racks.empty()) machines.back().rack = racks[i];
   }
   return machines;
 }
@@ -167,11 +194,12 @@ void warn_of_skews(const Graph& graph) {
 
 int check(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
+  const std::vector<Candidate> machines = machines_of(options);
   fmt::print("{} can run\ngraph   nodes {}, links {}, feeds {}, outputs {}\n", options.graph, graph.nodes.size(),
              graph.links.size(), graph.feeds.size(), graph.outputs.size());
   for (const Plugin& plugin : graph.plugins) fmt::print("plugin  {}, SHA-256 {}\n", plugin.name, plugin.sha256);
-  print_resources(graph, options.machines == 0 ? Code::kMirrors : std::max(options.machines, 2U));
-  const std::vector<Candidate> machines = machines_of(options);
+  const std::vector<Candidate> fewest(machines.empty() ? Code::kMirrors : 2);
+  print_resources(graph, racks_of(machines.size() < 2 ? fewest : machines));
   const Placement where = machines.empty() ? Placement{} : place(graph, machines, {});
   if (!where.empty()) print_traffic(graph, machines, where);
   print_rate(graph, where, options);
@@ -193,6 +221,9 @@ Action define(CLI::App& app) {
   add_time("--round-trip", options->round_trip_ms, "Between machines: in ms, or with a unit, as in 200us");
   add_time("--hiccup", options->hiccup_ms, "How long a machine or its network often stands still, likewise");
   app.add_option("--machines", options->machines, "Place the graph on this many; otherwise every link crosses machines")
+      ->check(CLI::Range(1, 100'000));
+  app.add_option("--racks", options->racks, "That they stand in: how many, or the size of each, as in 8,8,4")
+      ->delimiter(',')
       ->check(CLI::Range(1, 100'000));
   app.add_option("--cores", options->cores, "That each of them has")->capture_default_str()->check(CLI::Range(1, 4096));
   app.add_option("--network-mbit", options->network_mbit_s, "That their agents declare: one figure, or one for each")

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
 constexpr double kSavedBytesPerS = 50e6;     // What one node's checkpoints may cost a disk.
-constexpr std::ptrdiff_t kCopiesInMemory = 2;
+constexpr std::size_t kCopiesInMemory = 2;
 // The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
 constexpr double kHeldBytesPerS = 40e6;
 constexpr Duration kLongestPeriodForFrames = 4s;
@@ -17,47 +17,15 @@ constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 constexpr Duration kStallPatience = 2s;
 
-// Gives a buddy to those that have none.
-std::vector<MachineId> add_buddies(std::vector<MachineId> buddies, const RunReports& reports, bool may_be_full) {
-  const auto count = static_cast<MachineId>(buddies.size());
-  for (MachineId id = 0; id < count; ++id) {
-    for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
-      const MachineId other = (id + step) % count;
-      if (reports.latest(other) != nullptr && reports.takes_work(other) &&
-          (may_be_full || !reports.short_of_disk(other)))
-        buddies[id] = other;
-    }
-  }
-  return buddies;
-}
-
-bool trims(const Plan& plan) {
-  return plan.options.retain != kForever ||
-         std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
-}
-
-std::ptrdiff_t usual_copies(const Plan& plan, const RunReports& reports) {
-  const Code code = Code::choose(trims(plan), reports.workers(), reports.in_service());
-  return plan.is_audit() ? 1 : code.w - code.k + 1;
-}
-
-// However few machines are up, or have room.
-std::ptrdiff_t fewest_copies(const Plan& plan, const RunReports& reports) {
-  if (plan.is_audit()) return 1;
-  const bool has_input =
-      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
-  return static_cast<std::ptrdiff_t>(Code::least_machines(has_input && trims(plan), reports.in_service()));
-}
-
 }  // namespace
 
-std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
-  return add_buddies(std::vector(plan.machines.size(), kNoMachine), reports, false);
-}
-
-// A checkpoint that stands in for trimmed input must survive what the input would have.
-std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
-  return std::max(usual_copies(plan, reports), fewest_copies(plan, reports));
+bool CutKeeper::are_enough(const std::vector<Copy>& copies, const auto& counts, std::size_t enough) const {
+  std::vector<MachineId> holders;
+  holders.reserve(copies.size());
+  for (const Copy& copy : copies) {
+    if (std::invoke(counts, copy)) holders.push_back(copy.machine);
+  }
+  return keepers_.are_enough(holders, enough);
 }
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
@@ -88,15 +56,9 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   gather(plan, reports);
   borrow(plan, progress, records);
   if (plan.options.rerun && has_input_ && lender != nullptr) borrow_retained(plan, *lender);
-  // Trimming is what frees room, so it waits for more copies than there is room for only if input is at stake.
-  std::ptrdiff_t roomy = 0;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
-  const std::ptrdiff_t without_input = std::min(usual_copies(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
-  const std::ptrdiff_t with_input = std::max(without_input, fewest_copies(plan, reports));
-  // It never waits for a disk that is not full. One that is still has memory, and the room that it keeps for
-  // checkpoints.
-  std::vector<MachineId> buddies = buddies_of(plan, reports);
-  if (plan.state == RunState::running) buddies = add_buddies(std::move(buddies), reports, true);
+  const std::size_t without_input = copies_to_trim(plan, reports, false, late_until_.size());
+  const std::size_t with_input = copies_to_trim(plan, reports, true, late_until_.size());
+  keepers_ = Keepers(reports);
   note_late_keepers();
   orders_.clear();
   wants_rewind_ = false;
@@ -126,15 +88,15 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;
     if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
       if (plan.ended()) part.directive.keep_from = kForever;
-      if (start.restoring && !plan.ended()) order(part, start.cut, Medium::memory, plan, reports, buddies);
+      if (start.restoring && !plan.ended()) order(part, start.cut, Medium::memory, plan, reports);
       continue;
     }
     if (plan.state != RunState::running) {
       part.directive.take.clear();
       part.passed_cut = 0;
-      for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports, buddies);
-      order(part, part.usable.value_or(0), Medium::disk, plan, reports, buddies);
-      if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports, buddies);
+      for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports);
+      order(part, part.usable.value_or(0), Medium::disk, plan, reports);
+      if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports);
       continue;
     }
     choose_saving(part);
@@ -156,7 +118,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     for (const Round cut : part.directive.take) wanted[cut] = Medium::memory;
     for (const Round cut : part.directive.retained) wanted[cut] = Medium::disk;
     for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
-    for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
+    for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports);
   }
   enough_ = with_input;
 }
@@ -270,10 +232,11 @@ void CutKeeper::note_late_keepers() {
   const auto before = std::exchange(ordered_at_, {});
   for (const auto& [key, nodes] : orders_) {
     const auto [keeper, cut, source, lent, medium] = key;
-    if (keeper == source || medium == Medium::disk) continue;
+    if (keeper == source) continue;
     const auto found = before.find({keeper, cut});
     const Time since = ordered_at_[{keeper, cut}] = found == before.end() ? now : found->second;
-    if (now - since > kCopyPatience + 4 * parts_[shape_.part[nodes.front()]].save_period)
+    const Duration patience = kCopyPatience + 4 * parts_[shape_.part[nodes.front()]].save_period;
+    if (now - since > (medium == Medium::disk ? 4 * patience : patience))  // Saving is throttled.
       late_until_[keeper] = now + kLateMemory;
   }
 }
@@ -285,8 +248,8 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   part.starts.clear();
   if (const std::optional<Round> blank = plan.blank_cut(); blank && is_allowed(*blank)) part.starts.push_back(*blank);
   part.held = part.safe = 0;
-  const auto has_spare = [](const auto& node) {
-    return std::ranges::count(node.second, false, &Copy::lent) >= kCopiesInMemory;
+  const auto has_spare = [&](const auto& node) {
+    return are_enough(node.second, std::not_fn(&Copy::lent), kCopiesInMemory);
   };
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !is_allowed(cut)) continue;
@@ -419,21 +382,42 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
   return true;
 }
 
-// A snapshot belongs on its node's machine, while there is one, and on its buddies in turn. If its own disk is full,
-// the next one stands in. A large one whose node is away from home goes there, so as to be there before the node.
-void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
-                      const std::vector<MachineId>& buddies) {
+// If the origin's own disk is full, another stands in, as one does for a keeper that is late. A running graph never
+// waits for a disk that is not full: one that is still has memory, and the room that it keeps for checkpoints.
+std::vector<MachineId> CutKeeper::keepers_of(MachineId origin, Medium medium, const Plan& plan,
+                                             const RunReports& reports) const {
+  const std::size_t enough = medium == Medium::disk ? enough_ : kCopiesInMemory;
+  std::vector<MachineId> asked{origin};
+  std::vector<MachineId> trusted;
+  if (medium == Medium::memory || !reports.short_of_disk(origin)) trusted.push_back(origin);
+  const bool is_running = plan.state == RunState::running;
+  const auto usual = is_running && !keepers_.any_has_room() ? Keepers::Disk::any : Keepers::Disk::roomy;
+  while (trusted.size() < enough) {
+    MachineId keeper = keepers_.next(origin, trusted, asked, enough, usual);
+    if (keeper == kNoMachine && is_running && !keepers_.are_enough(asked, enough))
+      keeper = keepers_.next(origin, asked, {}, enough, Keepers::Disk::any);
+    if (keeper == kNoMachine) break;
+    asked.push_back(keeper);
+    if (!late_until_.contains(keeper)) trusted.push_back(keeper);
+  }
+  return asked;
+}
+
+// A snapshot belongs on its node's machine, while there is one, and on that machine's keepers. A large one whose node
+// is away from home goes there, so as to be there before the node.
+void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports) {
   const auto found = part.cuts.find(cut);
   if (found == part.cuts.end()) return;
   const bool complete = found->second.size() == part.nodes.size();
   const bool on_disk = medium == Medium::disk;
-  const std::ptrdiff_t enough = on_disk ? enough_ : kCopiesInMemory;
+  const std::size_t enough = on_disk ? enough_ : kCopiesInMemory;
   for (const auto& [node, copies] : found->second) {
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
     if (durable == 0 && !complete) continue;  // So that a machine's snapshots travel together.
-    const bool has_enough = std::ranges::count_if(copies, on_disk ? &Copy::lasts : &Copy::stays) >= enough;
+    const bool has_enough = are_enough(copies, on_disk ? &Copy::lasts : &Copy::stays, enough);
     MachineId machine = plan.placement[node];
-    if (!plan.computes() && !reports.takes_work(machine)) machine = buddies[machine];
+    if (!plan.computes() && !reports.takes_work(machine))
+      machine = keepers_.next(machine, {}, {}, enough, Keepers::Disk::roomy);
     if (machine == kNoMachine || (!plan.computes() && has_enough)) continue;
     const auto ask = [&, node = node, &copies = copies](MachineId keeper) {
       const auto own =
@@ -445,24 +429,9 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
     const MachineId home = plan.home[node];
     if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) {
       for (const MachineId keeper : {machine, home}) ask(keeper);
-      continue;
+      if (keepers_.are_enough(std::array{machine, home}, enough)) continue;
     }
-    std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
-    MachineId keeper = machine;
-    std::vector<MachineId> asked;
-    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
-      // The chain goes round those that have room. If they are too few, a full one has to use what it has set aside.
-      const bool has_come_round = std::ranges::count(asked, keeper) > 0;
-      if (has_come_round && on_disk && plan.state == RunState::running && std::ssize(asked) < enough) {
-        for (MachineId id = 0; id < buddies.size(); ++id) {
-          if (std::ranges::count(asked, id) == 0 && reports.latest(id) != nullptr && reports.takes_work(id))
-            keeper = id;
-        }
-      }
-      if (std::ranges::count(asked, keeper) == 0) asked.push_back(keeper);
-      ask(keeper);
-      if (i > 0 && late_until_.contains(keeper) && keepers < std::ssize(buddies)) ++keepers;
-    }
+    has_enough ? ask(machine) : void(std::ranges::for_each(keepers_of(machine, medium, plan, reports), ask));
   }
 }
 
@@ -490,12 +459,12 @@ std::vector<Round> CutKeeper::cuts_to_resume_from(PartId id) const {
   return cuts;
 }
 
-Whereabouts CutKeeper::whereabouts(PartId id, Round cut, std::ptrdiff_t enough) const {
+Whereabouts CutKeeper::whereabouts(PartId id, Round cut, std::size_t enough) const {
   const Part& part = parts_[id];
   if (!part.cuts.contains(cut)) return {.enough = false};
   Whereabouts seen{.enough = part.has_whole(cut)};
   for (const auto& [node, copies] : part.cuts.at(cut)) {
-    const bool suffice = std::ranges::count_if(copies, &Copy::lasts) >= enough;
+    const bool suffice = are_enough(copies, &Copy::lasts, enough);
     seen.enough &= suffice;
     for (const Copy& copy : copies) {
       if (!copy.lent && !(copy.leaving && suffice)) seen.holders.add(copy.machine);
@@ -511,9 +480,7 @@ MachineSet CutKeeper::holders(PartId id) const {
 }
 
 bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const {
-  const auto suffice = [&](const auto& node) {
-    return std::ranges::count(node.second, true, &Copy::durable) >= enough_;
-  };
+  const auto suffice = [&](const auto& node) { return are_enough(node.second, &Copy::durable, enough_); };
   return copies.size() == part.nodes.size() && std::ranges::all_of(copies, suffice);
 }
 

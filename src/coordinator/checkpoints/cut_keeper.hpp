@@ -1,6 +1,6 @@
 // Asks for checkpoints, gets each snapshot onto enough machines, and knows which cut a rewind can start from.
 //
-// A cut is held once two machines have each snapshot in memory, which is all that a rewind after one failure needs.
+// A cut is held once two racks have each snapshot in memory, which is all that a rewind after one failure needs.
 // One at a time of those is then saved, and is safe once it is on enough disks. So a slow disk delays trimming, but
 // does not lengthen a replay. See journal/recovery/large-states.md.
 //
@@ -10,14 +10,11 @@
 #include <set>
 #include "cluster/directive.hpp"
 #include "coordinator/checkpoints/cut_schedule.hpp"
+#include "coordinator/checkpoints/keepers.hpp"
 #include "coordinator/facts/progress.hpp"
 #include "core/machine_set.hpp"
 
 namespace tidelock {
-
-// For each machine, the next one that can keep a second copy of a snapshot; and how many copies one is to have.
-std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports);
-std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports);
 
 class CutKeeper {
  public:
@@ -41,7 +38,7 @@ class CutKeeper {
   std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
   // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
-  std::ptrdiff_t enough_disks(PartId part) const { return parts_[part].enough; }
+  std::size_t enough_disks(PartId part) const { return parts_[part].enough; }
   // The safe cut, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
   // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.
@@ -52,7 +49,7 @@ class CutKeeper {
   bool wants_rewind() const { return wants_rewind_; }
   // The old ones that are kept, whether or not they have been seen, and the latest.
   std::vector<Round> cuts_to_resume_from(PartId part) const;
-  Whereabouts whereabouts(PartId part, Round cut, std::ptrdiff_t enough) const;
+  Whereabouts whereabouts(PartId part, Round cut, std::size_t enough) const;
   MachineSet holders(PartId part) const;             // Of any of its snapshots, even of cuts that cannot be used.
   std::vector<std::vector<Round>> retained() const;  // By part.
 
@@ -81,7 +78,7 @@ class CutKeeper {
     std::optional<Round> best_start;
     Round held = 0;
     Round safe = 0;
-    std::ptrdiff_t enough = 2;  // Disks, for that.
+    std::size_t enough = 2;  // Disks, for that.
     Time save_at{};
     CutDirective directive;
     std::pair<Round, Time> stalled;  // On full disks: the last cut that it has passed and saved, and since when.
@@ -116,14 +113,17 @@ class CutKeeper {
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);
   bool measure(Part& part, const Plan& plan, const Progress& progress) const;
-  void order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
-             const std::vector<MachineId>& buddies);
+  void order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports);
+  std::vector<MachineId> keepers_of(MachineId origin, Medium medium, const Plan& plan, const RunReports& reports) const;
+  // Whether those that count are so many, and in enough racks.
+  bool are_enough(const std::vector<Copy>& copies, const auto& counts, std::size_t enough) const;
 
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   CutShape shape_;
   std::vector<Part> parts_;
-  std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
+  Keepers keepers_;
+  std::size_t enough_ = 2;  // Copies of a snapshot.
   bool has_input_ = true;
   bool wants_rewind_ = false;
   // By keeper, cut, source, whether that lends them, and medium.

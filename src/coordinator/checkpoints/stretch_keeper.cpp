@@ -1,6 +1,5 @@
 #include "coordinator/checkpoints/stretch_keeper.hpp"
 
-#include "coordinator/checkpoints/cut_keeper.hpp"
 #include "log/coverage.hpp"
 
 namespace tidelock {
@@ -11,9 +10,10 @@ constexpr std::size_t kMendedAtOnce = 8;  // Of one node's records.
 }  // namespace
 
 void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
-  Stock stock{.buddies = buddies_of(plan, reports),
+  Stock stock{.keepers = Keepers(reports),
+              .placement = plan.placement,
               .wanted = plan.stretches_wanted(),
-              .enough = static_cast<std::size_t>(copies_wanted(plan, reports)),
+              .enough = copies_wanted(plan, reports),
               .all_in = reports.all_in() && !reports.calling_roll()};
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (reports.latest(id) == nullptr) continue;
@@ -35,10 +35,16 @@ void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
 
 void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves) {
   RoundSet anywhere;
-  Coverage lasting{Code{}};
+  std::map<RackId, Coverage> by_rack;
   for (const Shelf* shelf : shelves) {
     anywhere.add(shelf->stretches);
-    if (!stock_.leaving.contains(shelf->machine)) lasting.add(kWhole, shelf->stretches);
+    if (stock_.leaving.contains(shelf->machine)) continue;
+    by_rack.try_emplace(stock_.keepers.racks().of(shelf->machine), Code{}).first->second.add(kWhole, shelf->stretches);
+  }
+  Coverage lasting{Code{}};
+  for (const auto& [rack, copies] : by_rack) {
+    for (std::size_t count = 1; count <= Keepers::most_in_a_rack(stock_.enough); ++count)
+      lasting.add(kWhole, copies.with_copies(count));
   }
   const RoundSet enough = lasting.with_copies(stock_.enough);
   complete_ = complete_.within(anywhere);
@@ -50,7 +56,7 @@ void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves
   for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = exposed.next(id + 1)) order(id, node, shelves);
 }
 
-// The next of a holder's buddies that lacks it is to fetch it.
+// One more machine is to fetch it.
 void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const Shelf*>& shelves) {
   std::set<MachineId> holders;
   for (const Shelf* shelf : shelves) {
@@ -58,9 +64,11 @@ void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const She
   }
   // Not the same one for all, or one holder would serve every repair.
   const MachineId source = *std::next(holders.begin(), std::ptrdiff_t(id % holders.size()));
-  MachineId keeper = stock_.buddies[*holders.begin()];
-  for (std::size_t i = 0; i < holders.size() && holders.contains(keeper); ++i) keeper = stock_.buddies[keeper];
-  if (keeper != kNoMachine && !holders.contains(keeper)) orders_[{keeper, id, source}].push_back(node);
+  std::vector<MachineId> staying;
+  std::ranges::set_difference(holders, stock_.leaving, std::back_inserter(staying));
+  const MachineId keeper =
+      stock_.keepers.next(stock_.placement[node], staying, {}, stock_.enough, Keepers::Disk::roomy);
+  if (keeper != kNoMachine) orders_[{keeper, id, source}].push_back(node);
 }
 
 std::vector<Shelf> StretchKeeper::shelves_of(const std::vector<NodeId>& nodes) const {

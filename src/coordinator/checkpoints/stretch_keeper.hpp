@@ -5,8 +5,7 @@
 #include <set>
 
 #include "cluster/directive.hpp"
-#include "coordinator/facts/run_reports.hpp"
-#include "core/machine_set.hpp"
+#include "coordinator/checkpoints/keepers.hpp"
 
 namespace tidelock {
 
@@ -32,7 +31,8 @@ class StretchKeeper {
   struct Stock {
     std::vector<Shelf> shelves;
     std::set<MachineId> leaving;
-    std::vector<MachineId> buddies;
+    Keepers keepers;
+    std::vector<MachineId> placement;
     RoundSet wanted;
     std::size_t enough = 0;
     bool all_in = false;

@@ -1,5 +1,7 @@
 #include "coordinator/facts/count_keepers.hpp"
 
+#include <ranges>
+
 namespace tidelock {
 namespace {
 constexpr std::size_t kKeepers = 3;
@@ -8,12 +10,13 @@ constexpr Duration kPatience = 1s;  // An operator needs status most when the di
 constexpr Duration kResendPause = 200ms;
 }  // namespace
 
-// Always the first that will do, since whoever has kept all the peaks goes on reporting them.
+// Always the first that will do, one to a rack, since whoever has kept all the peaks goes on reporting them.
 void CountKeepers::update(const Plan& plan, const RunReports& reports) {
   std::map<MachineId, Keeper> keepers;
   for (MachineId id = 0; id < plan.machines.size() && keepers.size() < kKeepers; ++id) {
     const RunReport* report = reports.latest(id);
     if (report == nullptr || !reports.takes_work(id) || !reports.can_write(id)) continue;
+    if (reports.racks().beside(id, std::views::keys(keepers)) > 0) continue;
     Keeper& keeper = keepers[id] = keepers_.contains(id) ? keepers_.at(id) : Keeper{};
     keeper.kept =
         report->counts_kept >= first_serial_ && report->counts_kept <= counts_.serial ? report->counts_kept : 0;

@@ -13,6 +13,9 @@ class RunReports {
   const ClusterRecord& cluster() const { return cluster_; }
   std::size_t alive() const { return detector_.alive(); }
   std::size_t workers() const { return detector_.workers(); }
+  const Racks& racks() const { return detector_.racks(); }
+  const Seats& seats() const { return detector_.seats(); }
+  const Seats& roomy_seats() const { return detector_.roomy_seats(); }
   bool takes_work(MachineId id) const { return detector_.takes_work(id); }
   bool is_leaving(MachineId id) const { return detector_.is_leaving(id); }
   // Drained or forgotten, and so not expected to hold anything, whether or not it is up.

@@ -2,7 +2,8 @@
 
 namespace tidelock {
 
-bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) {
+bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) const {
+  if (racks_->beside(holder.machine, others, &Holder::machine) >= most_in_a_rack) return true;
   return std::ranges::any_of(others, [&](const Holder& other) {
     return other.machine == holder.machine || (other.shard == holder.shard && holder.shard != kWhole);
   });
@@ -10,14 +11,20 @@ bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) {
 
 Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds,
                bool only_wholes)
-    : coverage(segment.code) {
+    : coverage(segment.code), racks_(&reports.racks()) {
   const Code code = segment.code;
   wants_wholes = only_wholes || code.is_mirror() || reports.workers() < code.w;
   most = wants_wholes ? Code::kMirrors : code.n;
   // Machines that are away do not make fewer copies enough for input.
-  wanted = std::clamp(reports.workers(), Code::least_machines(plan.logs[log].is_feed, reports.in_service()), most);
+  const bool is_feed = plan.logs[log].is_feed;
+  const std::size_t in_service = reports.in_service();
+  wanted = std::clamp(reports.workers(), Code::least_machines(is_feed, in_service), most);
+  const Seats& seats = reports.roomy_seats();
+  const bool is_too_wide = !wants_wholes && seats.width(is_feed, in_service) < wanted;
+  most_in_a_rack = seats.limit_for(wanted, is_too_wide ? code.n - code.k : code.losses());
   const RoundSet kept = plan.logs[log].kept(rounds);
 
+  std::vector<Holder> done;
   std::vector<Holder> fetching;
   for (const Holder& holder : segment.holders) {
     const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
@@ -25,7 +32,7 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
     if (copy != nullptr) coverage.add(holder.shard, *copy);
     if (reports.is_leaving(holder.machine) || !is_wanted_kind(holder)) continue;
     if (copy != nullptr && copy->covers(kept)) {
-      if (!repeats(holder, complete) && complete.size() < most) complete.push_back(holder);
+      (!repeats(holder, complete) && complete.size() < most ? complete : done).push_back(holder);
     } else if (plan.machines[holder.machine].up && !reports.short_of_disk(holder.machine)) {
       fetching.push_back(holder);
     }
@@ -33,6 +40,29 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   able = complete;
   for (const Holder& holder : fetching) {
     if (!repeats(holder, able)) able.push_back(holder);
+  }
+  // No copy is ever complete where a round is lost, and the other rounds still have to outlast a rack.
+  if (!wants_wholes && racks_->can_lose_one())
+    find_seconds(code, plan.logs[log].lost.overlaps(rounds) ? able : complete, done, fetching);
+}
+
+void Survey::find_seconds(Code code, std::span<const Holder> firsts, const std::vector<Holder>& done,
+                          const std::vector<Holder>& fetching) {
+  const std::size_t spares = std::max(firsts.size(), wanted) - code.k;
+  for (std::size_t i = 0; i < firsts.size(); ++i) {
+    const Holder& holder = firsts[i];
+    if (racks_->beside(holder.machine, firsts.first(i), &Holder::machine) < spares) continue;
+    surplus.push_back(holder);
+    const auto is_second = [&](const Holder& other) {
+      return other.shard == holder.shard && racks_->of(other.machine) != racks_->of(holder.machine);
+    };
+    if (const auto second = std::ranges::find_if(done, is_second); second != done.end()) {
+      seconds.push_back(*second);
+      continue;
+    }
+    lacks_seconds = true;
+    if (const auto second = std::ranges::find_if(fetching, is_second); second != fetching.end())
+      seconds.push_back(*second);
   }
 }
 
@@ -46,7 +76,10 @@ std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const R
       const Survey survey(plan, reports, holding.log, *segment, segment->rounds);
       if (!survey.is_full()) continue;
       SpareCopy& spare = spares.emplace_back(SpareCopy{{holding.log, copy.epoch, copy.shard}});
-      if (!copy.rounds.empty()) spare.heirs = survey.complete;
+      if (!copy.rounds.empty()) {
+        spare.heirs = survey.complete;
+        spare.heirs.insert(spare.heirs.end(), survey.seconds.begin(), survey.seconds.end());
+      }
       spare.may_go = std::ranges::all_of(spare.heirs, [&](const Holder& heir) {
         return reports.holding(heir.machine, holding.log)->find(copy.epoch, heir.shard)->read_back_end == kForever;
       });

@@ -2,6 +2,9 @@
 //
 // A mirror should have three whole copies, and a coded segment all its shards, one to a machine. With too few machines
 // for two shards to spare, that is mirrored instead, for as long as it is so.
+//
+// What a rack has beyond its share does not count, and so is moved. The share is that of a new epoch, or more while
+// racks are away. If it is then more than the segment could lose, some shards get a second holder in another rack.
 #pragma once
 
 #include "cluster/directive.hpp"
@@ -17,16 +20,26 @@ struct Survey {
   bool wants_wholes = false;
   std::size_t most = 0;    // Holders, however many machines there are.
   std::size_t wanted = 0;  // On those that there are.
-  // Of the kind that is wanted, on machines that are staying, with no shard or machine twice:
+  std::size_t most_in_a_rack = 0;
+  // Of the kind that is wanted, on machines that are staying, with no shard or machine twice, and no rack too often:
   std::vector<Holder> complete;  // those that have all the rounds,
   std::vector<Holder> able;      // and together with them, those that can be expected to.
+  std::vector<Holder> surplus;   // Of the complete ones, those that would be too many to lose with their rack.
+  std::vector<Holder> seconds;   // They have those shards in other racks, or can be expected to.
+  bool lacks_seconds = false;    // Some are missing, or not complete.
   Coverage coverage;
   bool all_answered = true;
 
-  bool is_full() const { return complete.size() >= wanted; }
+  bool is_full() const { return complete.size() >= wanted && !lacks_seconds; }
   bool is_wanted_kind(const Holder& holder) const { return (holder.shard == kWhole) == wants_wholes; }
   // Whether it would add nothing to those.
-  static bool repeats(const Holder& holder, const std::vector<Holder>& others);
+  bool repeats(const Holder& holder, const std::vector<Holder>& others) const;
+
+ private:
+  void find_seconds(Code code, std::span<const Holder> firsts, const std::vector<Holder>& done,
+                    const std::vector<Holder>& fetching);
+
+  const Racks* racks_;
 };
 
 // A copy that others have taken over, as they have just confirmed.

@@ -85,9 +85,8 @@ class Receivers {
   MachineId choose(std::span<const std::size_t> streams, MachineId last, MachineId taken = kNoMachine) const {
     const auto cost = [&](MachineId id) {
       const bool weighs_load = last == head_;
-      return std::tuple(!is_warm(id), !has_samples(id),
-                        weighs_load && plan_.machines[id].host == plan_.machines[head_].host, !reports_.settled(id),
-                        weighs_load ? streams[id] : 0);
+      return std::tuple(!is_warm(id), !has_samples(id), weighs_load && shares_rack(id), weighs_load && shares_host(id),
+                        !reports_.settled(id), weighs_load ? streams[id] : 0);
     };
     MachineId best = kNoMachine;
     for (MachineId step = 1; step <= plan_.machines.size(); ++step) {
@@ -95,6 +94,16 @@ class Receivers {
       if (id != head_ && id != taken && is_sound(id) && (best == kNoMachine || cost(id) < cost(best))) best = id;
     }
     return best;
+  }
+
+  bool shares_rack(MachineId id) const { return reports_.racks().of(id) == reports_.racks().of(head_); }
+  bool shares_host(MachineId id) const { return plan_.machines[id].host == plan_.machines[head_].host; }
+
+  // Whether the standby would be out of the head's rack there, or the streams more even.
+  bool is_better(MachineId id, MachineId standby, std::span<const std::size_t> streams) const {
+    return id != head_ && is_sound(id) && reports_.settled(id) &&
+           std::tuple(shares_rack(id), shares_host(id), streams[id] + 1) <
+               std::tuple(shares_rack(standby), shares_host(standby), streams[standby]);
   }
 
  private:
@@ -136,6 +145,22 @@ MachineId choose_reserve(const Plan& plan, const Receivers& receivers, LogId fee
   return receivers.choose(streams, is_in_place ? last : head, standby);
 }
 
+// A warm standby is not moved to a better place until a reserve has got warm there. One that stays deaf is left where
+// it is, which keeps others from trying there, unless the standby has to get out of the head's rack.
+MachineId try_better_place(const Plan& plan, const Receivers& receivers, LogId feed, MachineId standby,
+                           std::span<const std::size_t> streams) {
+  const auto is_better = [&](MachineId id) { return receivers.is_better(id, standby, streams); };
+  const MachineId last = plan.reserve_of(feed);
+  const bool has_failed = receivers.on(last).stays_deaf || !receivers.on(last).failure.empty();
+  if (is_better(last) && !(has_failed && receivers.shares_rack(standby))) return last;
+  MachineId best = kNoMachine;
+  for (MachineId step = 1; step <= plan.machines.size(); ++step) {
+    const auto id = static_cast<MachineId>(((has_failed ? last : standby) + step) % plan.machines.size());
+    if (is_better(id) && (best == kNoMachine || (!has_failed && streams[id] < streams[best]))) best = id;
+  }
+  return best;
+}
+
 }  // namespace
 
 void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
@@ -158,6 +183,12 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   std::vector<std::size_t> streams(plan.machines.size());
   for (LogId feed = 0; graph.is_feed(feed); ++feed) ++streams[plan.logs[feed].tail.head()];
   for (const auto& [feed, machine] : plan.standbys) ++streams[machine];
+  std::size_t fewest_streams = plan.logs.size();
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.takes_work(id) && !reports.short_of_disk(id)) fewest_streams = std::min(fewest_streams, streams[id]);
+  }
+  // Only now, or a reserve would take away the reason for which it was started.
+  for (const auto& [feed, machine] : plan.reserves) ++streams[machine];
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
@@ -165,15 +196,27 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     const MachineId node = plan.placement[graph.log(feed).node];
     MachineId standby = plan.standby_of(feed);
     const MachineId reserve = plan.reserve_of(feed);
+    if (reserve != kNoMachine) --streams[reserve];
+    const auto could_move = [&](MachineId id) {
+      return plan.source_of(graph, feed)->standby && !receivers.is_to_move(node) && id != tail.head() &&
+             receivers.is_ready(id) && (receivers.shares_rack(id) || streams[id] > fewest_streams + 1);
+    };
+    const bool gives_way =
+        !receivers.is_warm(standby) ||
+        (could_move(standby) && receivers.is_better(reserve, standby, streams) && receivers.is_worth_a_move(reserve));
+    if (standby != kNoMachine) --streams[standby];
     if (node != tail.head() && receivers.is_sound(node) && reports.settled(node)) {
       standby = node;
-    } else if (!receivers.is_warm(standby) && reserve != tail.head() && receivers.is_ready(reserve)) {
+    } else if (gives_way && reserve != tail.head() && receivers.is_ready(reserve)) {
       standby = reserve;
     } else if (standby == tail.head() || !receivers.is_sound(standby)) {
       standby = receivers.choose(streams, tail.head());
-      if (standby != kNoMachine) ++streams[standby];
     }
-    set_place(plan.reserves, feed, choose_reserve(plan, receivers, feed, standby, streams));
+    if (standby != kNoMachine) ++streams[standby];
+    const MachineId next =
+        (could_move(standby) ? try_better_place : choose_reserve)(plan, receivers, feed, standby, streams);
+    if (next != kNoMachine) ++streams[next];
+    set_place(plan.reserves, feed, next);
     set_place(plan.standbys, feed, standby);
   }
 }
@@ -182,6 +225,17 @@ MachineId warm_standby(const Plan& plan, const RunReports& reports, LogId feed) 
   const Receivers receivers(plan, reports, feed);
   const MachineId best = receivers.best_standby();
   return receivers.is_warm(best) && receivers.is_of_use(best) ? best : kNoMachine;
+}
+
+Guard guard_of(const Plan& plan, const Graph& graph, const RunReports& reports, LogId feed) {
+  const Source* source = plan.under_way() ? plan.source_of(graph, feed) : nullptr;
+  if (source == nullptr || !source->standby) return Guard::enough;
+  const Receivers receivers(plan, reports, feed);
+  if (const MachineId warm = warm_standby(plan, reports, feed); warm != kNoMachine)
+    return receivers.shares_rack(warm) && reports.racks().can_lose_one() ? Guard::in_heads_rack : Guard::enough;
+  // It cannot get warm while nothing is sent.
+  const bool listens = receivers.on(plan.standby_of(feed)).pid != 0;
+  return listens && !receivers.on(plan.logs[feed].tail.head()).is_supplied ? Guard::enough : Guard::missing;
 }
 
 MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log) {

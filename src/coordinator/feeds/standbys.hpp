@@ -7,11 +7,19 @@
 
 namespace tidelock {
 
-// Keeps a standby on a sound machine for each feed that asks for one.
+// Keeps a standby on a sound machine for each feed that asks for one: out of its head's rack, and so that the
+// machines take in equally many streams.
 void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports);
 
 // The machine that could take the head over without a loss, or kNoMachine.
 MachineId warm_standby(const Plan& plan, const RunReports& reports, LogId feed);
+
+enum class Guard : std::uint8_t {
+  enough,         // The feed has the standby that it should have, if any.
+  missing,        // Samples would be lost with its head's machine,
+  in_heads_rack,  // or with that machine's rack.
+};
+Guard guard_of(const Plan& plan, const Graph& graph, const RunReports& reports, LogId feed);
 
 // Where a log's head belongs now: beside its node, as far as its standby allows.
 MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log);

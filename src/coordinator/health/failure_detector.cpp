@@ -136,7 +136,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   weigh_lateness(cluster);
   hear_witnesses();
   watch_predecessor(cluster);
-  stragglers_.update(cluster, reports());
+  stragglers_.update(cluster, reports(), calling_roll_);
   for (const auto& [id, straggler] : cluster.stragglers) {
     if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
   }
@@ -169,6 +169,9 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
     }
   }
   heed_standings(cluster);
+  racks_ = racks_of(cluster);
+  seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id); });
+  roomy_seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id) && !short_of_disk(id); });
   cluster.share_machines();
   return lost;
 }

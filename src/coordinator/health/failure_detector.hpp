@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cluster/report.hpp"
+#include "cluster/service.hpp"
 #include "coordinator/health/hung_disks.hpp"
 #include "coordinator/health/partitions.hpp"
 #include "coordinator/health/stragglers.hpp"
@@ -37,6 +38,9 @@ class FailureDetector {
   // Alive, and not drained. A drain gives way when fewer than two machines would be left, unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
   std::size_t workers() const { return std::ranges::count(takes_work_, true); }
+  const Racks& racks() const { return racks_; }
+  const Seats& seats() const { return seats_; }              // Of the workers,
+  const Seats& roomy_seats() const { return roomy_seats_; }  // and of those that are not short of disk.
   bool is_leaving(MachineId id) const { return is_alive(id) && !takes_work(id); }
   // Null unless the machine is alive.
   const Report* latest(MachineId id) const {
@@ -121,6 +125,9 @@ class FailureDetector {
   std::map<MachineId, MachineId> duplicates_;
   double jitter_s_ = 0;  // That of the machines in service, but for the worst few.
   std::vector<bool> takes_work_;
+  Racks racks_;
+  Seats seats_;
+  Seats roomy_seats_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;
   bool most_are_late_ = false;

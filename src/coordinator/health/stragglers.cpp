@@ -1,5 +1,7 @@
 #include "coordinator/health/stragglers.hpp"
 
+#include "cluster/service.hpp"
+
 namespace tidelock {
 namespace {
 constexpr Duration kRestAfterSilence = 1s;
@@ -59,6 +61,21 @@ void Stragglers::note_dead(MachineId id) {
   if (is_silenced(id)) records_.at(id).sentence.reset();
 }
 
+bool Stragglers::hold_logs_up(const ClusterMap& map, const std::vector<const Report*>& reports) const {
+  if (count(map, reports).aside == 0) return false;
+  const Racks racks = racks_of(map);
+  const auto works = [&](MachineId id) {
+    return id < reports.size() && reports[id] != nullptr && is_in_service(map, id);
+  };
+  const Seats all(racks, works);
+  const Seats left(
+      racks, [&](MachineId id) { return works(id) && !(records_.contains(id) && records_.at(id).is_set_aside()); });
+  const auto would_open = [&](bool is_feed) {
+    return all.can_open(is_feed, map.in_service()) && !left.can_open(is_feed, map.in_service());
+  };
+  return (least_to_leave(map) > 2 && would_open(true)) || (racks.can_lose_one() && would_open(false));
+}
+
 bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Report*>& reports) {
   const Time now = loop_.now();
   const auto is_failing_over = [](const auto& run) {
@@ -70,10 +87,7 @@ bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Repor
   const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
   const auto full =
       std::ranges::count_if(reports, [](const Report* report) { return report != nullptr && report->disk_full; });
-  const auto [workers, aside] = count(map, reports);
-  const bool holds_feeds_up = aside > 0 && workers >= 3 && workers - aside < 3 && least_to_leave(map) > 2;
-  return holds_feeds_up || map.phase != Phase::normal || now - unstuck_at_ > kLongestFailover ||
-         now - fed_at_ > kLongestBusySpell ||
+  return hold_logs_up(map, reports) || now - unstuck_at_ > kLongestFailover || now - fed_at_ > kLongestBusySpell ||
          (full > 0 && std::ranges::count_if(reports, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
 }
 
@@ -108,9 +122,10 @@ bool Stragglers::make_room(Time now) {
   return true;
 }
 
-void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports) {
+void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports, bool calling_roll) {
   const Time now = loop_.now();
-  const bool needed = are_needed(map, reports);
+  // Until all have called, the cluster seems smaller than it is.
+  const bool needed = (are_needed(map, reports) && !calling_roll) || map.phase != Phase::normal;
   for (auto& [id, record] : records_) {
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;

@@ -32,7 +32,7 @@ class Stragglers {
   void note_dead(MachineId id);
 
   // Changes the map's stragglers. `reports` are by machine, and null for those that are down for other reasons.
-  void update(ClusterMap& map, const std::vector<const Report*>& reports);
+  void update(ClusterMap& map, const std::vector<const Report*>& reports, bool calling_roll);
 
  private:
   struct Record {
@@ -53,6 +53,7 @@ class Stragglers {
   Count count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
   bool is_silenced(MachineId id) const;
   bool make_room(Time now);
+  bool hold_logs_up(const ClusterMap& map, const std::vector<const Report*>& reports) const;
   bool are_needed(const ClusterMap& map, const std::vector<const Report*>& reports);
   std::size_t room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const;
 

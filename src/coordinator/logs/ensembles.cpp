@@ -17,18 +17,28 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
     machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
-                        reports.percent_kept(id) / 100.0});
+                        reports.percent_kept(id) / 100.0, machine.rack, is_in_service(reports.cluster(), id)});
   }
   return machines;
 }
 
+bool is_crowded(const Ensemble& ensemble, const Racks& racks) {
+  return racks.can_lose_one() && std::ranges::any_of(ensemble.members, [&](const Member& member) {
+           return racks.beside(member.machine, ensemble.members, &Member::machine) > ensemble.code.losses();
+         });
+}
+
+// The seats are counted afresh, since a disk may have filled since the failure detector counted them.
 Ensembles::Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports)
-    : plan_(plan), graph_(graph), reports_(reports), in_service_(reports.in_service()) {
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (!reports.takes_work(id) || reports.short_of_disk(id)) continue;
-    ++roomy_;
-    settled_ += reports.settled(id) ? 1 : 0;
-  }
+    : plan_(plan),
+      graph_(graph),
+      reports_(reports),
+      in_service_(reports.in_service()),
+      roomy_(reports.racks(), [&](MachineId id) { return has_room(id); }),
+      settled_(reports.racks(), [&](MachineId id) { return has_room(id) && reports.settled(id); }) {}
+
+bool Ensembles::is_too_weak(const LogLayout& log) const {
+  return log.tail.ensemble.code.losses() + 1 < least_machines(log) || is_crowded(log.tail.ensemble, reports_.racks());
 }
 
 Account& Ensembles::account() {
@@ -45,7 +55,7 @@ Account& Ensembles::account() {
 Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_needed) {
   for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
-  Ensemble ensemble{.code = code_for(log, has_roomy_enough(log) ? roomy_ : reports_.workers())};
+  Ensemble ensemble{.code = code_for(log, has_roomy_enough(log) ? roomy_ : reports_.seats())};
   std::vector<MachineId> wished = log.tail.ensemble.machines();
   wished.insert(wished.begin(), beside);
   const auto fits = [&](MachineId id) { return is_fit(log, id) || (is_needed && id == beside); };
@@ -70,8 +80,9 @@ bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_neede
   };
   // Full disks store nothing, so no successor could take in the one machine that has room for a copy.
   const auto is_full = [&](const Member& member) { return reports_.short_of_disk(member.machine); };
-  const bool leaves_out_room = roomy_ == 1 && settled_ == 1 && std::ranges::all_of(tail.ensemble.members, is_full) &&
-                               code_for(log, reports_.workers()).n > tail.ensemble.code.n;
+  const bool leaves_out_room = roomy() == 1 && settled_.machines() == 1 &&
+                               std::ranges::all_of(tail.ensemble.members, is_full) &&
+                               code_for(log, reports_.seats()).n > tail.ensemble.code.n;
   return follows_node || leaves_out_room || !std::ranges::all_of(tail.ensemble.members, can_go_on) ||
          (tail.successor && !std::ranges::all_of(tail.successor->ensemble.members, serves));
 }
@@ -85,21 +96,24 @@ bool Ensembles::wants_successor(const LogLayout& log) const {
   // A newcomer must prove itself first, unless the log would survive one more loss with it.
   const Code best = code_for(log, roomy_);
   const bool is_safer = (code.is_mirror() && !best.is_mirror()) || best.losses() > code.losses();
-  return is_safer || code_for(log, settled_).n > code.n;
+  return is_safer || std::min(best.n, code_for(log, settled_).n) > code.n;
 }
 
-MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, std::uint32_t bytes) {
+MachineId Ensembles::pick_helper(const std::vector<Holder>& holders, std::uint32_t bytes,
+                                 const Account::Filter& is_eligible) {
+  std::vector<MachineId> company(holders.size());
+  std::ranges::transform(holders, company.begin(), &Holder::machine);
   const auto is_free = [&](MachineId id) {
-    return reports_.takes_work(id) && !reports_.short_of_disk(id) && std::ranges::count(taken, id) == 0;
+    return has_room(id) && std::ranges::count(company, id) == 0 && is_eligible(id);
   };
   // This is asked in every step for as long as there is none.
   bool any = false;
   for (MachineId id = 0; id < plan_.machines.size() && !any; ++id) any = is_free(id);
   if (!any) return kNoMachine;
   const Load load = holding(bytes, Code{});
-  const MachineId best = account().least_strained(load, 1, 0, is_free).front();
-  account().add(best, load);
-  return best;
+  account().fill(company, company.size() + 1, Code::kWidest, load, is_free);
+  account().add(company.back(), load);
+  return company.back();
 }
 
 }  // namespace tidelock

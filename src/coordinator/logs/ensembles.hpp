@@ -9,6 +9,9 @@ namespace tidelock {
 // The plan's machines, as the account of load takes them.
 std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports);
 
+// Whether some rack has more of its members than its code may lose.
+bool is_crowded(const Ensemble& ensemble, const Racks& racks);
+
 class Ensembles {
  public:
   Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
@@ -21,23 +24,23 @@ class Ensembles {
   // Whether a member is being drained, or there are machines for an ensemble that is wide enough to be worth a new
   // epoch.
   bool wants_successor(const LogLayout& log) const;
-  // The least loaded machine that has room and is none of those, or kNoMachine.
-  MachineId pick_helper(const std::vector<MachineId>& taken, std::uint32_t bytes);
-  std::size_t roomy() const { return roomy_; }
+  // The best machine for one more copy or shard beside those, of the ones that have room and are eligible; or
+  // kNoMachine.
+  MachineId pick_helper(const std::vector<Holder>& holders, std::uint32_t bytes, const Account::Filter& is_eligible);
+  std::size_t roomy() const { return roomy_.machines(); }
   std::size_t least_machines(const LogLayout& log) const { return Code::least_machines(log.is_feed, in_service_); }
-  // Whether enough machines take work for an epoch to be opened.
-  bool can_open(const LogLayout& log) const { return reports_.workers() >= least_machines(log); }
+  // Whether enough machines take work, in enough racks, for an epoch to be opened.
+  bool can_open(const LogLayout& log) const { return reports_.seats().can_open(log.is_feed, in_service_); }
 
  private:
-  bool has_roomy_enough(const LogLayout& log) const { return roomy_ >= least_machines(log); }
+  bool has_room(MachineId id) const { return reports_.takes_work(id) && !reports_.short_of_disk(id); }
+  bool has_roomy_enough(const LogLayout& log) const { return roomy_.can_open(log.is_feed, in_service_); }
   bool is_bad(const LogLayout& log, MachineId id) const {
     return reports_.is_leaving(id) || (has_roomy_enough(log) && reports_.short_of_disk(id));
   }
-  // It was opened when the cluster was smaller.
-  bool is_too_weak(const LogLayout& log) const { return log.tail.ensemble.code.losses() + 1 < least_machines(log); }
-  Code code_for(const LogLayout& log, std::size_t machines) const {
-    return Code::choose(log.is_feed, machines, in_service_);
-  }
+  // It was opened when the cluster was smaller, or had too few racks to lose one.
+  bool is_too_weak(const LogLayout& log) const;
+  Code code_for(const LogLayout& log, const Seats& seats) const { return seats.code(log.is_feed, in_service_); }
   bool is_fit(const LogLayout& log, MachineId id) const { return reports_.takes_work(id) && !is_bad(log, id); }
   // It is drawn up only in a step that has something to choose, since that takes a pass over all links.
   Account& account();
@@ -47,8 +50,8 @@ class Ensembles {
   const RunReports& reports_;
   std::optional<Account> account_;
   std::size_t in_service_;
-  std::size_t roomy_ = 0;    // Machines that take work and have disk to spare,
-  std::size_t settled_ = 0;  // and have been up for a while.
+  Seats roomy_;    // Machines that take work and have disk to spare,
+  Seats settled_;  // and have been up for a while.
 };
 
 }  // namespace tidelock

@@ -1,6 +1,7 @@
 #include "coordinator/logs/log_count.hpp"
 
 #include "coordinator/facts/survey.hpp"
+#include "coordinator/logs/ensembles.hpp"
 
 namespace tidelock {
 namespace {
@@ -10,7 +11,8 @@ bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const 
   const Rounds committed = segment.rounds.within({0, count.end});
   const RoundSet kept = plan.logs[log].kept(committed);
   Survey survey(plan, reports, log, segment, committed);
-  if (survey.complete.size() >= std::clamp<std::size_t>(reports.workers(), 2, survey.most) || kept.empty()) return true;
+  const bool has_all = survey.complete.size() >= std::clamp<std::size_t>(reports.workers(), 2, survey.most);
+  if ((has_all && !survey.lacks_seconds) || kept.empty()) return true;
   // The members of an open tail are sent all that is committed, even if a report is a moment older. But only a moment.
   const bool is_open = segment.rounds.end == kForever && plan.logs[log].tail.state == TailState::open;
   if (is_open) survey.coverage = Coverage(segment.code);
@@ -32,7 +34,7 @@ bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const 
   if (!one.empty()) ++count.one_copy_segments;
   // A pair is short of a copy as soon as there is a third machine, though that is taken in only once it has settled.
   const std::size_t full =
-      std::max<std::size_t>(segment.code.n - segment.code.k + 1, std::min(reports.workers(), Code::kMirrors));
+      std::max<std::size_t>(segment.code.n - segment.code.k + 1, std::min(reports.seats().racks(), Code::kMirrors));
   return is_open && survey.coverage.with_copies(full).covers(kept);
 }
 
@@ -51,9 +53,9 @@ LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& 
   // Those rounds may have been acknowledged, though a new coordinator does not count them yet.
   count.is_full &= tail.state != TailState::copying;
   if (tail.state == TailState::open) {
-    count.is_full &= !tail.ensemble.code.is_mirror() || Code::choose(layout.is_feed, reports.workers()).is_mirror();
-    count.is_full &=
-        tail.ensemble.code.losses() >= Code::choose(layout.is_feed, reports.workers(), reports.in_service()).losses();
+    const Code best = reports.seats().code(layout.is_feed, reports.in_service());
+    count.is_full &= !tail.ensemble.code.is_mirror() || best.is_mirror();
+    count.is_full &= tail.ensemble.code.losses() >= best.losses() && !is_crowded(tail.ensemble, reports.racks());
     // Until the tail is sealed, a new coordinator may count no rounds in it, and so miss no copies.
     const auto has_its_disk = [&](const Member& then) { return plan.member(then.machine).disk == then.disk; };
     count.is_full &= std::ranges::all_of(tail.ensemble.members, has_its_disk);

@@ -251,14 +251,18 @@ bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
   if (!survey.wants_wholes && survey.complete.size() < code.w && least > 2 && least <= roomy && roomy < code.w)
     survey = Survey(plan_, reports_, log, tail.as_segment(), rounds, true);
   const std::size_t k = survey.wants_wholes ? 1 : code.k;
-  const std::size_t enough = std::max(k + least - 1, std::min(roomy, k + code.losses()));
+  std::size_t losses = code.losses();  // Or a whole rack, which may have more while others are away.
+  for (const Holder& holder : survey.complete)
+    losses = std::max(losses, reports_.racks().beside(holder.machine, survey.complete, &Holder::machine));
+  const std::size_t enough = std::max(k + least - 1, std::min({roomy, k + losses, survey.most}));
   // A recovery must be able to find them, so a helper counts once its own disk says that it is one. So does a
   // member of a former successor, which may have synced them before its disk said that this is the tail.
   const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {
     return (tail.ensemble.includes(holder.machine) && !tail.predecessor) ||
            reports_.holding(holder.machine, log)->fence_saved || reports_.short_of_disk(holder.machine);
   });
-  if (complete >= enough && !reports_.calling_roll()) return true;
+  const bool needs_one_rack = complete < k + losses && survey.lacks_seconds && remedy != Remedy::accept_loss;
+  if (complete >= enough && !needs_one_rack && !reports_.calling_roll()) return true;
   // They fetch only what the plan lists, so that must include all that is waited for.
   if (tail.state != TailState::copying || tail.copy.end != rounds.end || rounds.first < tail.copy.first)
     tail.copy = rounds;

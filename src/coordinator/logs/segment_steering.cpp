@@ -52,12 +52,11 @@ bool SegmentSteering::replace_cramped(LogId log, Segment& segment, const Survey&
   const auto fetching = std::span(survey.able).subspan(survey.complete.size());
   const auto holder = std::ranges::find_if(fetching, is_cramped, &Holder::machine);
   if (holder == fetching.end()) return false;
-  std::vector<MachineId> taken;
-  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    if (is_cramped(id) || segment.is_held_by(id)) taken.push_back(id);
-  }
-  const MachineId other =
-      ensembles_.pick_helper(taken, segment.code.shard_bytes(holder->shard, plan_.logs[log].frame_bytes));
+  std::vector<Holder> others = survey.able;
+  std::erase(others, *holder);
+  const MachineId other = ensembles_.pick_helper(others, bytes_of(log, segment, holder->shard), [&](MachineId id) {
+    return !is_cramped(id) && !segment.is_held_by(id) && !survey.repeats({id, holder->shard}, others);
+  });
   if (other == kNoMachine) return false;
   std::ranges::replace(segment.holders, *holder, Holder{other, holder->shard});
   return true;
@@ -65,7 +64,7 @@ bool SegmentSteering::replace_cramped(LogId log, Segment& segment, const Survey&
 
 // One that is down stays listed until others have all that it had, since it may have the last sound copy of some round.
 bool SegmentSteering::is_needless(const Holder& holder, const Survey& survey) const {
-  if (std::ranges::count(survey.complete, holder) > 0) return false;
+  if (std::ranges::count(survey.complete, holder) > 0 || std::ranges::count(survey.seconds, holder) > 0) return false;
   if (holder.shard != kWhole && std::ranges::count(survey.complete, holder.shard, &Holder::shard) > 0) return true;
   if (!survey.is_full()) return false;
   const bool replaced = holder.shard == kWhole && (!survey.wants_wholes || survey.complete.size() == survey.most);
@@ -88,25 +87,38 @@ std::vector<Holder> SegmentSteering::strays(LogId log, const Segment& segment) c
 }
 
 std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, const Survey& survey) {
-  if (survey.able.size() >= survey.wanted || !plan_.any_up(segment.holders)) return {};
+  if (survey.able.size() >= survey.wanted) return recruit_seconds(log, segment, survey);
+  if (!plan_.any_up(segment.holders)) return {};
   std::vector<Holder> able = survey.able;
   for (const Holder& stray : strays(log, segment)) {
     const bool fits =
         survey.is_wanted_kind(stray) && reports_.takes_work(stray.machine) && !reports_.short_of_disk(stray.machine);
-    if (fits && able.size() < survey.wanted && !Survey::repeats(stray, able)) able.push_back(stray);
+    if (fits && able.size() < survey.wanted && !survey.repeats(stray, able)) able.push_back(stray);
   }
   while (able.size() < survey.wanted) {
     Shard shard = survey.wants_wholes ? kWhole : 1;
     while (shard != kWhole && std::ranges::count(able, shard, &Holder::shard) > 0) ++shard;
-    std::vector<MachineId> taken;
-    for (const Holder& holder : able) taken.push_back(holder.machine);
-    const MachineId machine =
-        ensembles_.pick_helper(taken, segment.code.shard_bytes(shard, plan_.logs[log].frame_bytes));
+    const MachineId machine = ensembles_.pick_helper(able, bytes_of(log, segment, shard), [&](MachineId id) {
+      return !survey.repeats({id, shard}, able);
+    });
     if (machine == kNoMachine) break;
     able.push_back({machine, shard});
   }
   std::erase_if(able, [&](const Holder& holder) { return std::ranges::count(segment.holders, holder) > 0; });
   return able;
+}
+
+std::vector<Holder> SegmentSteering::recruit_seconds(LogId log, const Segment& segment, const Survey& survey) {
+  std::vector<Holder> recruits;
+  for (const Holder& holder : survey.surplus) {
+    if (std::ranges::count(survey.seconds, holder.shard, &Holder::shard) > 0) continue;
+    const Racks& racks = reports_.racks();
+    const MachineId machine = ensembles_.pick_helper({}, bytes_of(log, segment, holder.shard), [&](MachineId id) {
+      return racks.of(id) != racks.of(holder.machine);
+    });
+    if (machine != kNoMachine) recruits.push_back({machine, holder.shard});
+  }
+  return recruits;
 }
 
 void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey) {

@@ -24,6 +24,10 @@ class SegmentSteering {
 
  private:
   std::vector<Holder> strays(LogId log, const Segment& segment) const;
+  std::vector<Holder> recruit_seconds(LogId log, const Segment& segment, const Survey& survey);
+  std::uint32_t bytes_of(LogId log, const Segment& segment, Shard shard) const {
+    return segment.code.shard_bytes(shard, plan_.logs[log].frame_bytes);
+  }
   bool replace_cramped(LogId log, Segment& segment, const Survey& survey);
   bool is_needless(const Holder& holder, const Survey& survey) const;
 

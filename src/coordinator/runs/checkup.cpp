@@ -6,6 +6,17 @@
 
 namespace tidelock {
 
+std::size_t breadth(const ClusterRecord& cluster, std::size_t workers) {
+  std::set<std::string_view> named;
+  std::size_t alone = 0;
+  for (MachineId id = 0; id < cluster.machines.size() && named.size() < Code::kWidest; ++id) {
+    const Machine& machine = cluster.machines[id];
+    if (!machine.up || !is_in_service(cluster, id)) continue;
+    machine.rack.empty() ? void(++alone) : void(named.insert(machine.rack));
+  }
+  return std::min(workers, Code::kWidest) + (named.empty() ? 0 : std::min(named.size() + alone, Code::kWidest));
+}
+
 std::uint64_t bytes_of(const Plan& plan, const OpenRun* run) {
   const Progress* progress = run != nullptr && run->steering() != nullptr ? &run->steering()->progress() : nullptr;
   std::uint64_t bytes = 0;
@@ -30,7 +41,7 @@ Checkup examine(const Plan& plan, const ClusterRecord& cluster, const RunReports
                   .scrubbed = true,
                   .bytes = bytes_of(plan, run),
                   .holders = needs.holders(),
-                  .workers = reports.workers()};
+                  .workers = breadth(cluster, reports.workers())};
   if (!plan.has_started()) return checkup;
   for (const LogLayout& log : plan.logs) checkup.sound &= log.tail.is_final();
   for (MachineId id = 0; id < plan.machines.size(); ++id) {

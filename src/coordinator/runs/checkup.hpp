@@ -12,8 +12,11 @@ struct Checkup {
   std::uint64_t progress = 0;  // Changes while it is being mended.
   std::uint64_t bytes = 0;
   MachineSet holders;
-  std::size_t workers = 0;  // How many machines it could have been spread over.
+  std::size_t workers = 0;  // See breadth().
 };
+
+// How widely a run can be spread over so many machines, and the racks that are up. It is checked again when this grows.
+std::size_t breadth(const ClusterRecord& cluster, std::size_t workers);
 
 // In both, `run` is null if it is not being steered.
 Checkup examine(const Plan& plan, const ClusterRecord& cluster, const RunReports& reports, const OpenRun* run);

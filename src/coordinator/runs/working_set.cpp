@@ -20,7 +20,7 @@ std::size_t machines_to_spread_over(const ClusterRecord& cluster) {
     const Machine& machine = cluster.machines[id];
     count += machine.up && machine.cores > 0 && cluster.standing(id) == Standing::in_service ? 1 : 0;
   }
-  return count;
+  return breadth(cluster, count);
 }
 
 }  // namespace

@@ -41,21 +41,24 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
                      names_of(plan, tail.ensemble.machines()), reason);
 }
 
-bool awaits_third_machine(const LogLayout& log, const RunReports& reports) {
-  const std::size_t least = Code::least_machines(log.is_feed, reports.in_service());
-  return least > 2 && reports.workers() < least && !log.borrowed && log.tail.state != TailState::open &&
-         !reports.calling_roll();
+// That a lone machine waits for a second is said of the whole run.
+bool awaits_machines(const LogLayout& log, const RunReports& reports) {
+  const bool is_news = reports.workers() >= 2 || Code::least_machines(log.is_feed, reports.in_service()) > 2;
+  return is_news && !reports.seats().can_open(log.is_feed, reports.in_service()) && !log.borrowed &&
+         log.tail.state != TailState::open && !reports.calling_roll();
 }
 
-std::string why_feeds_wait(const Plan& plan, const RunReports& reports) {
+std::string why_logs_wait(const Plan& plan, const RunReports& reports) {
   constexpr std::size_t kMostNamed = 8;
   std::vector<MachineId> away;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (plan.machines[id].cores > 0 && !reports.takes_work(id) && !reports.is_retired(id)) away.push_back(id);
   }
   return fmt::format(
-      "the feeds wait for a third machine, since among five or more input must survive the loss of any two; bring back "
-      "one of {}, or `tidelock forget` those that are gone for good",
+      "{}; bring back one of {}, or `tidelock forget` those that are gone for good",
+      reports.seats().racks() < std::min<std::size_t>(reports.workers(), 2)
+          ? "the logs wait for a second rack, since among three or more they must survive the loss of any one"
+          : "the feeds wait for a third machine, since among five or more input must survive the loss of any two",
       away.size() > kMostNamed ? fmt::format("the {} that are down", away.size()) : names_of(plan, away));
 }
 
@@ -153,6 +156,20 @@ void describe_expiry(const Plan& plan, const Graph& graph, Status& status) {
   status.expiring =
       std::ranges::any_of(status.logs, [&](const LogStatus& log) { return log.committed >= expiry->warn_from; });
   if (status.expiring) status.problems.push_back(expiry->warning);
+}
+
+void describe_standbys(const Plan& plan, const Graph& graph, const RunReports& reports, Status& status) {
+  std::map<Guard, std::vector<LogId>> alike;
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) alike[guard_of(plan, graph, reports, feed)].push_back(feed);
+  alike.erase(Guard::enough);
+  status.is_redundant &= alike.empty();
+  for (const auto& [guard, feeds] : alike) {
+    status.problems.push_back(fmt::format("{}{} has no warm standby{}", plan.logs[feeds.front()].title(),
+                                          feeds.size() > 1 ? fmt::format(", like {} more,", feeds.size() - 1) : "",
+                                          guard == Guard::missing
+                                              ? ", and would lose samples with its machine"
+                                              : " in another rack, and would lose samples with its own"));
+  }
 }
 
 std::string subject_of(const Need& need) {
@@ -299,6 +316,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     } else if (reports.workers() == 2 && in_service > 2) {
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
+    } else if (reports.seats().racks() == 2 && in_service > 2 && status.logs.back().machines.size() == 2) {
+      status.problems.push_back(plan.logs[log].title() + " has two copies of its three, since only two racks are up");
     }
     status.logs.back().awaits_graph =
         plan.logs[log].is_feed && run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
@@ -307,11 +326,10 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
                                 " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().is_silent = run.silences().is_silent(log);
     status.logs.back().trimmed = run.trimmed(plan, log);
-    if (plan.expects_more(log) && awaits_third_machine(plan.logs[log], reports))
-      status.logs.back().open &= plan.unproven;
+    if (plan.expects_more(log) && awaits_machines(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
   }
-  if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_third_machine(log, reports); }))
-    status.problems.push_back(why_feeds_wait(plan, reports));
+  if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_machines(log, reports); }))
+    status.problems.push_back(why_logs_wait(plan, reports));
   describe_sources(plan, reports, status);
   if (const std::vector<std::string> silent = status.silent_feeds(); !silent.empty()) {
     status.problems.push_back(silent.size() == 1
@@ -321,6 +339,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.sampled = rounds_sampled(plan, steering, run.schedule_age());
   if (plan.state == RunState::failed_but_logging) status.room_s = seconds_of_room(plan, steering, reports);
   describe_expiry(plan, steering.graph(), status);
+  describe_standbys(plan, steering.graph(), reports, status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {

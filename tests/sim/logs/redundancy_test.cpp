@@ -150,7 +150,18 @@ TEST_P(OfARun, MachinesThatAreAwayAreNeededWhileItsCheckpointHasNotBeenSeenElsew
   stop();
   ASSERT_GT(log(kFeed).trimmed, 0U);
   if (GetParam()) close(cluster.plan().run);
-  for (const char* name : {"m2", "m3"}) cluster.machine(name).computer().pause_all();  // The mixer's, and the next.
+  for (const char* name : {"m2", "m3"}) cluster.machine(name).computer().pause_all();
+  world.run_for(20s);
+  for (const char* name : {"m0", "m1"}) {  // One of them had a third copy, and has shared it.
+    Computer& computer = cluster.machine(name).computer();
+    computer.cut_power();
+    Drive::Image image = computer.drive().snapshot();
+    ASSERT_GT(
+        std::erase_if(image, [](const auto& file) { return file.first.find("checkpoints/") != std::string::npos; }),
+        0U);
+    computer.drive().restore(image);
+    cluster.machine(name).start();
+  }
   world.run_for(20s);
   for (const char* name : {"m2", "m3"}) EXPECT_THAT(drain(name, 15s), HasSubstr("pair"));
 

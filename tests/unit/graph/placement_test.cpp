@@ -157,6 +157,25 @@ TEST(Placement, SpareMachinesRelieveTheOthersAndAreNoFunnels) {
   }
 }
 
+TEST(Placement, NoFortyNeighboursOfSixHundredHaveMoreOfAFeedThanItCanLose) {
+  const Graph graph = corner_turn(512);
+  const std::vector<Candidate> machines = network(600, 4);
+  const Placement where = place(graph, machines, {});
+  Account account(graph, machines);
+  account.add_nodes(where);
+  int exposed = 0;
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const Code code = account.code_of(feed);
+    const Placement members =
+        account.add_ensemble(4096, code, std::array{where[graph.log(feed).node]}, [](MachineId) { return true; });
+    exposed += std::ranges::any_of(members, [&](MachineId first) {
+      return std::ranges::count_if(members, [&](MachineId id) { return (id + 600 - first) % 600 < 40; }) >
+             code.n - code.k;
+    });
+  }
+  EXPECT_EQ(exposed, 0);
+}
+
 TEST(Placement, AFeedStaysWithItsFilterAndMovesToAMachineThatHasNone) {
   const Graph graph = corner_turn(16);
   for (std::vector<Candidate> machines : {network(19, 4), cluster(19)}) {

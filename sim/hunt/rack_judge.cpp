@@ -1,0 +1,86 @@
+#include "hunt/rack_judge.hpp"
+
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+
+Machines RackJudge::bit_of(MachineId id) const { return sim::bit_of(plan().machines[id].name); }
+
+std::size_t RackJudge::racks_in_service() const {
+  Machines in_service = 0;
+  for (MachineId id = 0; id < plan().machines.size(); ++id) {
+    if (cluster_.map().standing(id) == Standing::in_service) in_service |= bit_of(id);
+  }
+  return std::ranges::count_if(scenario_.racks, [&](Machines rack) { return (rack & in_service) != 0; });
+}
+
+void RackJudge::judge_plan(const Plan& before) {
+  if (before.logs.empty()) return;
+  if (racks_in_service() < 3) return void(has_had_too_few_ = true);
+  Machines unfit = 0;
+  for (MachineId id = 0; id < plan().machines.size(); ++id) {
+    const Drive& drive = cluster_.machine(plan().machines[id].name).computer().drive();
+    if (!plan().machines[id].up || cluster_.map().standings.contains(id) || drive.free_bytes() < Drive::kAmpleBytes / 2)
+      unfit |= bit_of(id);
+  }
+  has_missed_two_ |= std::ranges::count_if(scenario_.racks, [&](Machines rack) { return (rack & unfit) != 0; }) > 1;
+  for (LogId log = 0; log < before.logs.size(); ++log) {
+    const LogLayout& was = before.logs[log];
+    const LogLayout& layout = plan().logs[log];
+    const Tail& tail = layout.tail;
+    const bool is_new = was.tail.state != TailState::open || was.tail.epoch != tail.epoch;
+    if (tail.state == TailState::open && is_new && !tail.predecessor) judge_ensemble(layout, tail.ensemble);
+    if (tail.successor && !was.tail.successor) judge_ensemble(layout, tail.successor->ensemble);
+    if (has_had_too_few_) continue;
+    const Segment* sealed = layout.find_segment(was.tail.epoch);
+    if (sealed != nullptr && was.find_segment(was.tail.epoch) == nullptr) judge_segment(log, *sealed);
+    if (layout.is_feed && layout.trimmed > was.trimmed) judge_trim(log);
+  }
+}
+
+void RackJudge::judge_ensemble(const LogLayout& layout, const Ensemble& ensemble) const {
+  Machines members = 0;
+  for (const MachineId id : ensemble.machines()) members |= bit_of(id);
+  for (const Machines rack : scenario_.racks) {
+    check(std::popcount(rack & members) <= ensemble.code.w - ensemble.code.k, "racks", "one rack has {} members of {}",
+          std::popcount(rack & members), layout.title());
+  }
+  ++tally_["epochs spread over racks"];
+}
+
+// The rounds that a seal takes in count as acknowledged. With two racks away, a wide code may not fit the others.
+void RackJudge::judge_segment(LogId log, const Segment& segment) const {
+  if (has_missed_two_ || scenario_.erasure || !plan().logs[log].is_feed) return;
+  const Spread spread = referee_.drives().ever_synced({log, segment.epoch}, segment.rounds.end - 1);
+  for (const Machines rack : scenario_.racks) {
+    check(spread.survives(segment.code.k, 0, rack), "racks", "{} was sealed with a round that needs one rack",
+          plan().logs[log].title());
+  }
+}
+
+void RackJudge::judge_trim(LogId feed) const {
+  const CutShape shape = cut_shape(scenario_.graph);
+  const auto outlasts_a_rack = [&](Machines holders) {
+    return std::ranges::all_of(scenario_.racks, [&](Machines rack) { return (holders & ~rack) != 0; });
+  };
+  for (const NodeId node : shape.nodes_of(shape.part[scenario_.graph.log(feed).node])) {
+    check(std::ranges::any_of(referee_.drives().ever_synced_from(plan().logs[feed].trimmed, node), outlasts_a_rack),
+          "racks", "{} was trimmed behind a checkpoint that needs one rack", plan().logs[feed].title());
+  }
+}
+
+std::string RackJudge::still_awaited() const {
+  if (racks_in_service() < 3) return {};
+  const auto no_more = [](const Segment&) -> std::size_t { return 0; };
+  const std::vector<RoundSet> readable = referee_.drives().held(no_more);
+  for (const Machines rack : scenario_.racks) {
+    const std::vector<RoundSet> left = referee_.drives().held(no_more, rack);
+    for (LogId log = 0; log < left.size(); ++log) {
+      const RoundSet exposed = left[log].missing(readable[log].within(Rounds{0, referee_.confirmed(log)}));
+      if (!exposed.empty()) return plan().logs[log].title() + " needs one rack for " + exposed.to_string();
+    }
+  }
+  return {};
+}
+
+}  // namespace tidelock::sim
