@@ -75,7 +75,7 @@ int submit(const Options& options) {
     status = session.ask({.links_of = kNoLinks});
     if (status.phase != Phase::normal) throw Failure(kNeedsRecovery);
   }
-  if (status.state == RunState::failed_but_logging) throw Failure(status.failure + '\n' + describe_logging(status));
+  if (status.state == RunState::failed_but_logging) throw Failure(status.failure + "; " + describe_logging(status));
   if (status.state == RunState::failed) throw Failure(status.failure);
   return 0;
 }
