@@ -59,7 +59,7 @@ function showMachines({machines, coordinator, held_back_by: by}) {
 const healthOf = log => log.no_copy.length || !log.open ? "failure" : log.one_copy.length ? "warn" : "";
 
 // Of many logs, those in trouble come first, then outputs, then the feeds that are furthest behind.
-function showLogs({outputs, inputs}) {
+function showLogs({outputs, inputs, size}) {
   let logs = [...outputs, ...inputs];
   if (logs.length > MOST_LINES) {
     logs = [...outputs, ...[...inputs].sort((a, b) => a.acked - b.acked)];
@@ -70,7 +70,7 @@ function showLogs({outputs, inputs}) {
     return make("tr", [make("td", log.name), make("td", `on ${log.machines.join(", ")}`, healthOf(log)), make("td", rounds)]);
   });
   byId("logs").replaceChildren(...rows);
-  byId("logs-shown").textContent = rows.length < logs.length ? `${rows.length} of ${count(logs.length)}` : "";
+  byId("logs-shown").textContent = rows.length < logs.length ? `${rows.length} of ${count(size.logs)}` : "";
 }
 
 function showEvents({events}) {
@@ -104,7 +104,8 @@ function marksOf(status) {
 function show(status, source) {
   const troubled = status.state === "running" && status.problems.length > 0;
   byId("name").textContent = status.name || "Tidelock";
-  byId("size").textContent = `${count(status.nodes.length)} nodes, ${count(status.links.length)} links; scroll to zoom`;
+  byId("size").textContent = `${count(status.size.nodes)} nodes, ${count(status.size.links)} links; ` +
+    `${status.nodes.length < status.size.nodes ? "the worst of each stage" : "scroll to zoom"}`;
   byId("source").textContent = `seen through ${status.machines.find(({page}) => page === source)?.name ?? source}`;
   byId("recovery").hidden = !status.needs_recovery;
   if (status.needs_recovery) showState("waits for recovery", "failure");
@@ -118,7 +119,7 @@ function show(status, source) {
 
 async function ask(source) {
   const run = chosenRun();
-  const response = await fetch(`${source}/status.json?run=${run}`, {signal: AbortSignal.timeout(PATIENCE_MS)});
+  const response = await fetch(`${source}/page.json?run=${run}`, {signal: AbortSignal.timeout(PATIENCE_MS)});
   if (response.status === 404 && run === chosenRun()) location.hash = "";  // It has been deleted.
   if (!response.ok) throw new Error(response.statusText);
   return [await response.json(), source];

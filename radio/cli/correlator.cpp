@@ -261,8 +261,13 @@ void define_graph(CLI::App& app, Options& options) {
                  "How many sub-bands to save apart; by default 1, unless that would be a funnel");
   app.add_option("--spare-delay", design.spare_delay, "The most that corrections may delay by, in samples")
       ->capture_default_str();
-  app.add_option("--delay", design.delay, "Of every link; by default, half its bound");
-  app.add_option("--bound", design.bound, "Of every link; by default 64, or with --machines up to 4096");
+  auto* latency =
+      app.add_option(
+             "--latency", design.latency_s,
+             "From antenna to output. Links hide stumbles of half that; with --machines it is up to 3 by default")
+          ->type_name("SECONDS");
+  app.add_option("--delay", design.delay, "Or the same for every link; by default, half its bound")->excludes(latency);
+  app.add_option("--bound", design.bound, "Likewise; by default, twice its delay")->excludes(latency);
   const auto add_list = [&](const char* name, Texts& texts, const char* form, const char* help) {
     app.add_option(name, texts, help)->type_name(form)->allow_extra_args(false);
   };

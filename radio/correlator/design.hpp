@@ -58,8 +58,9 @@ struct Design {
   std::vector<UserStage> spectrum_stages;  // For each input, after it.
   std::vector<UserStage> array_stages;     // Beside each engine, with all inputs. Each has an output of its name.
 
-  std::uint32_t delay = 0;  // Of every link. With 0 for both, they suit the machines and each link's frames.
+  std::uint32_t delay = 0;  // Of every link. With 0 for both, they follow from the latency.
   std::uint32_t bound = 0;
+  std::optional<double> latency_s;  // The sum of the delays on the longest path; see spans.hpp.
 
   std::vector<std::string> input_names() const;
   double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }

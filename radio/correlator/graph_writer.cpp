@@ -1,37 +1,16 @@
 // Lays a Design out as nodes and links.
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "core/checksum.hpp"
 #include "core/types.hpp"
 #include "radio/correlator/division.hpp"
 #include "radio/correlator/source_template.hpp"
+#include "radio/correlator/spans.hpp"
 #include "radio/stages/control.hpp"
 
 namespace tidelock::radio {
 namespace {
-
-// Of a link, or added up along a path.
-struct Span {
-  Round delay = 0;
-  Round bound = 0;
-
-  Span operator+(Span other) const { return {delay + other.delay, bound + other.bound}; }
-  bool operator==(const Span&) const = default;
-};
-
-// On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup, and
-// the corner turn's thin links must hold enough to be worth a message. A node takes as many rounds at a time as its
-// shortest link allows, so all are alike.
-Span span_for(const Design& design, std::size_t thinnest_bytes) {
-  constexpr std::size_t kLinkBytes = kMiB;
-  constexpr double kLongestSeconds = 0.2;
-  const auto rounds = std::min<Round>(kLinkBytes / thinnest_bytes, kLongestSeconds / design.round_seconds());
-  const Round fitting = design.machines == 0 ? 64 : std::clamp<Round>(std::bit_ceil(rounds), 64, 4096);
-  const Round bound = design.bound != 0 ? design.bound : design.delay != 0 ? 2 * design.delay : fitting;
-  return {design.delay != 0 ? design.delay : bound / 2, bound};
-}
 
 struct Node {
   std::string name;
@@ -63,7 +42,7 @@ class Writer {
       : design_(design),
         names_(design.input_names()),
         division_(divide(design)),
-        hop_(span_for(design, share_bytes(0))) {}
+        spans_(choose_spans(design, division_)) {}
 
   std::string write() {
     if (design_.control) node("control", "input", "attended = true");
@@ -72,8 +51,8 @@ class Writer {
     for (std::size_t output = 0; output < division_.outputs; ++output) {
       for (std::size_t band = division_.first_band(output); band < division_.first_band(output + 1); ++band) {
         const Node results = add_band(band);
-        link(results.name, numbered("label", output), result_bytes(band));
-        path = results.path + hop_;
+        link(results.name, numbered("label", output), result_bytes(band), spans_.deep);
+        path = results.path + spans_.deep;
       }
     }
     for (std::size_t output = 0; output < division_.outputs; ++output) add_label(output, path);
@@ -111,7 +90,7 @@ class Writer {
     std::string text = fmt::format("name = \"correlator\"\nrate = {}\n",
                                    shared.bandwidth_hz / static_cast<double>(design_.channels * kSpectraPerRound));
     if (!design_.plugins.empty()) text += fmt::format("plugins = ['{}']\n", fmt::join(design_.plugins, "', '"));
-    text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", hop_.delay, hop_.bound);
+    text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", spans_.deep.delay, spans_.deep.bound);
     text += fmt::format(
         "\n[defaults.params]\nsite = [{}, {}, {}]\nstart = {}\nfrequency = {}\nbandwidth = {}\nintegration = {}\n"
         "dut1 = {}\npolar_motion = [{}]\nschedule = '''\n{}'''\nephemeris = {}\n",
@@ -140,7 +119,7 @@ class Writer {
       if (design_.standby) nodes_ += fmt::format("standby = {}\n", *design_.standby);
     }
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
-    Node filter = {"filter_" + name, voltages.path + hop_};
+    Node filter = {"filter_" + name, voltages.path + spans_.hop};
     node(filter.name, "filter_bank",
          fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}", place, design_.real, design_.taps,
                      max_delay(), filter.path.delay, time_slices(), bandpass_of(input),
@@ -151,7 +130,7 @@ class Writer {
 
     // A user's stage writes whole spectra, so another node deals them out.
     const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input);
-    Node dealer = {"deal_" + name, last.path + hop_};
+    Node dealer = {"deal_" + name, last.path + spans_.hop};
     node(dealer.name, "corner_turn", fmt::format("channels = {}", design_.channels));
     link(last.name, dealer.name, frame_bytes());
     return dealer;
@@ -169,7 +148,7 @@ class Writer {
 
   Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input) {
     for (std::size_t index = 0; index < stages.size(); ++index) {
-      const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + hop_};
+      const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + spans_.hop};
       user_node(next.name, stages[index], {{"channels", design_.channels}, {"input", input}, {"lag", next.path.delay}});
       link(last.name, next.name, frame_bytes());
       last = next;
@@ -184,8 +163,8 @@ class Writer {
   }
 
   Node add_reader(const std::string& name, std::size_t band) {
-    for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band));
-    return {name, spectra_[0].path + hop_};
+    for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band), spans_.deep);
+    return {name, spectra_[0].path + spans_.deep};
   }
 
   void engine_node(const Node& engine, std::size_t band) {
@@ -204,7 +183,7 @@ class Writer {
     for (std::size_t slice = 0; slice < division_.time_slices; ++slice) {
       const Node engine = add_engine(band * division_.time_slices + slice, band);
       link(engine.name, sum.name, result_bytes(band));
-      sum.path = engine.path + hop_;
+      sum.path = engine.path + spans_.hop;
     }
     node(sum.name, "combine",
          fmt::format("channels = {}, inputs = {}, lag = {}", division_.width(band), inputs(), sum.path.delay));
@@ -216,7 +195,7 @@ class Writer {
     const std::size_t width = division_.width(band);
     const Node whole = add_reader(fmt::format("band{}", band), band);
     node(whole.name, "corner_turn", fmt::format("channels = {}", width));
-    Node engine = {fmt::format("engine{}", band), whole.path + hop_};
+    Node engine = {fmt::format("engine{}", band), whole.path + spans_.hop};
     engine_node(engine, band);
     link(whole.name, engine.name, inputs() * share_bytes(band));
     for (const UserStage& stage : design_.array_stages) {
@@ -224,7 +203,7 @@ class Writer {
       user_node(name, stage,
                 {{"channels", width}, {"first_channel", division_.first_channel(band)}, {"lag", engine.path.delay}});
       link(whole.name, name, inputs() * share_bytes(band));
-      link(name, "gather_" + stage.type.name, width * stage.channel_bytes);
+      link(name, "gather_" + stage.type.name, width * stage.channel_bytes, spans_.deep);
     }
     return engine;
   }
@@ -280,15 +259,16 @@ class Writer {
     if (!params.empty()) nodes_ += fmt::format("params = {{ {} }}\n", params);
   }
 
-  void link(const std::string& from, const std::string& to, std::size_t frame) {
+  void link(const std::string& from, const std::string& to, std::size_t frame) { link(from, to, frame, spans_.hop); }
+  void link(const std::string& from, const std::string& to, std::size_t frame, Span span) {
     links_ += fmt::format("\n[[link]]\nfrom = \"{}\"\nto = \"{}\"\nframe = {}\n", from, to, frame);
+    if (span != spans_.deep) links_ += fmt::format("delay = {}\nbound = {}\n", span.delay, span.bound);
   }
 
   // In one hop that is as long as those of the antennas' data together.
   void link_control(const Node& to) {
     if (!design_.control) return;
-    link("control", to.name, sizeof(ControlFrame));
-    if (to.path != hop_) links_ += fmt::format("delay = {}\nbound = {}\n", to.path.delay, to.path.bound);
+    link("control", to.name, sizeof(ControlFrame), to.path);
   }
 
   void output(const std::string& name, const std::string& from, std::size_t frame) {
@@ -298,7 +278,7 @@ class Writer {
   const Design& design_;
   const std::vector<std::string> names_;
   const Division division_;
-  const Span hop_;
+  const Spans spans_;
   std::vector<Node> spectra_;  // By input: the node whose ports go to the engines.
   std::string nodes_;
   std::string links_;

@@ -46,7 +46,6 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
-  disk.keep_room({});
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
@@ -185,15 +184,20 @@ Report Agent::make_report() {
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   RoomRequests room;
+  std::vector<MachineId> silent;
   for (auto& [run, share] : shares_) {
     room[run] = share.room();
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
     if (!of_run) continue;
     of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
+    for (const TrunkLag& trunk : of_run->trunks) {
+      if (trunk.silent || trunk.unanswered) silent.push_back(trunk.peer);
+    }
     report.runs[run] = std::move(*of_run);
   }
   disk.keep_room(room);
+  prober_.suspect(std::move(silent));
   return report;
 }
 

@@ -79,6 +79,8 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (!runner_) return;
   runner_->obey(directive, coordinator);
   room_.obey(directive.cuts, plan_);
+  logs_.note_rewind_points(
+      [&](LogId log) { return plan_.computes() ? runner_->rewind_point(graph_->log(log).node) : kForever; });
   computed_->replicator.obey(directive);
   if (directive.keep) counters_.keep(*directive.keep, *graph_);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);

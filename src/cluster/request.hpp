@@ -46,8 +46,9 @@ struct Request {
   bool forgets_disk = false;            // The machine is up with another. Once that is done, no record shows it.
   std::uint64_t call = 0;               // Random, and the same each time that one order is sent.
   std::uint32_t resends = 0;
+  bool with_telling_links = false;  // Besides those of `links_of`; see cluster/by_stage.hpp.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
-            known, links_of, to, forgets_disk, call, resends)
+            known, links_of, to, forgets_disk, call, resends, with_telling_links)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {

@@ -25,7 +25,8 @@ struct NodeStatus {
   MachineId machine = 0;
   NodeReport report;  // Its round is the furthest that it has been, which a rewind does not take back.
   Round redone = 0;   // At least so many rounds it has run more than once.
-  TL_FIELDS(name, machine, report, redone)
+  std::string stage;
+  TL_FIELDS(name, machine, report, redone, stage)
 };
 
 struct LinkStatus {
@@ -93,6 +94,7 @@ struct Status {
   std::vector<MachineStatus> machines;
   std::vector<NodeStatus> nodes;
   std::vector<LinkStatus> links;  // Those that were asked for.
+  std::size_t link_count = 0;     // In the graph.
   std::vector<LogStatus> logs;
   std::vector<std::string> problems;  // For the operator.
   std::vector<CutDirective> cuts;     // By part.
@@ -120,7 +122,7 @@ struct Status {
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
             kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
-            room_s, sampled, expiring, is_redundant)
+            room_s, sampled, expiring, is_redundant, link_count)
 
   void check() const;
 

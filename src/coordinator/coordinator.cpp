@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.hpp"
 
 #include <spdlog/spdlog.h>
+#include "cluster/by_stage.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/grace.hpp"
 #include "cluster/pulse.hpp"
@@ -307,7 +308,9 @@ void Coordinator::serve_clients(Proposal& next) {
     } else if (has_next_reports(session.request->age()) && can_describe(session.request->run(), next)) {
       if (session.request->request().only_reads() && session.connection->may_write() && state_.detector.late().empty())
         state_.release(session.request->request().machine, map(), next);
-      served[{session.request->run(), verb == Verb::list, session.request->request().links_of}].push_back(&session);
+      served[{session.request->run(), verb == Verb::list, session.request->request().links_of,
+              session.request->request().with_telling_links}]
+          .push_back(&session);
     }
   }
   for (const auto& [question, sessions] : served) answer(question, sessions);
@@ -319,11 +322,15 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
   OpenRun* run = state_.find(question.run);
   if (run != nullptr && !status.nodes.empty()) {
     const RunSteering& steering = *run->steering();
-    status.links = steering.links().describe(steering.graph(), map().runs.at(question.run), question.links_of);
+    status.links = steering.links().describe(steering.graph(), map().runs.at(question.run),
+                                             question.with_telling_links ? std::nullopt : question.links_of);
+    if (question.with_telling_links) keep_telling_links(status, question.links_of.value_or(""));
   }
   const bool has_links = !status.links.empty();
-  const Request again{
-      .verb = question.lists ? Verb::list : Verb::status, .run = question.run, .links_of = question.links_of};
+  const Request again{.verb = question.lists ? Verb::list : Verb::status,
+                      .run = question.run,
+                      .links_of = question.links_of,
+                      .with_telling_links = question.with_telling_links};
   std::vector<std::function<void(bool)>> answers;
   for (const Buffer bytes = encode(Answer{.status = std::move(status), .pulse = pulse_to_name()});
        Session * session : sessions) {

@@ -26,6 +26,7 @@ class Coordinator {
     RunId run = 0;
     bool lists = false;
     std::optional<std::string> links_of;
+    bool with_telling_links = false;
     auto operator<=>(const Question&) const = default;
   };
   struct Session {

@@ -11,6 +11,14 @@ constexpr Duration kPatience = 3s;
 constexpr int kMostDoublings = 3;  // The silence may be one long message, which a new connection would begin again.
 constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link insists on take little of a core.
 constexpr Duration kLongestBeat = 20ms;
+constexpr Duration kHoldPerTrunk = 16ms;  // Likewise, where links are deep.
+
+Trunk::Timing timing_for(const RelayJob& job, MachineId peer) {
+  constexpr int kShares = 16;
+  const bool watches = std::ranges::count(job.watchers, peer) > 0;
+  return {job.rounds_per_s, std::min(kHoldPerTrunk * std::ssize(job.peers), kUnwatchedSilence * 3 / 4),
+          watches ? job.watch_period : kUnwatchedSilence, (1.0 + (job.self + peer) % kShares) / kShares};
+}
 
 }  // namespace
 
@@ -36,6 +44,7 @@ void Relay::start(RelayJob job) {
     trunk.on_gathering = [this] { beat_soon(); };
   }
   for (const Crossing& crossing : work.job.crossings) work.trunks.at(crossing.peer).add(crossing);
+  for (auto& [peer, trunk] : work.trunks) trunk.set_timing(timing_for(work.job, peer));
   keep_connected();
   flush(work);
 }
@@ -43,8 +52,6 @@ void Relay::start(RelayJob job) {
 // Of two machines, the one with the lower number dials.
 void Relay::keep_connected() {
   const Time now = loop_.now();
-  const bool keep_alive = now >= keep_alive_at_;
-  if (keep_alive) keep_alive_at_ = now + kKeepAlivePeriod - kDialPeriod / 2;
   bool settled = true;
   for (auto& [run, work] : runs_) {
     const RelayJob& job = work.job;
@@ -57,7 +64,7 @@ void Relay::keep_connected() {
         trunk.attach(std::move(connection));
       }
       settled &= trunk.answered();
-      if (keep_alive) trunk.keep_alive();
+      trunk.keep_alive();
     }
   }
   ticker_.set_period(settled ? kKeepAlivePeriod : kDialPeriod);

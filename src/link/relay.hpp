@@ -46,7 +46,6 @@ class Relay {
   Network& network_;
   std::map<RunId, Work> runs_;
   Sessions<Caller> callers_;
-  Time keep_alive_at_{};
   bool beat_coming_ = false;
   Ticker ticker_;
   Lifetime life_;

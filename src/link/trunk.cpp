@@ -6,19 +6,29 @@ namespace tidelock {
 namespace {
 constexpr std::uint8_t kBatch = 2;
 constexpr LinkId kAnnouncement = UINT32_MAX;
-constexpr LinkId kStamps = UINT32_MAX - 1;  // The round is the stamp, and the beacon the echo, if the count is 1.
+constexpr LinkId kStamps = UINT32_MAX - 1;   // The round is the stamp, and the beacon the echo, if the count is 1.
+constexpr LinkId kSilence = UINT32_MAX - 2;  // The count is the sender's longest, in ms.
 // The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
 constexpr std::size_t kEnoughBytes = 48 * kKiB;
 constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
+constexpr Duration kTimerSlack = 2500us;
 }  // namespace
 
 void Trunk::add(const Crossing& crossing) {
   TL_ASSERT(ends_.empty() || ends_.back().link < crossing.link);
-  const Round most_held = crossing.ring.frame_bytes < kThickFrameBytes ? std::max(1U, crossing.lead / 4) : 1;
+  const Round most_held = std::max(1U, crossing.lead / (crossing.ring.frame_bytes < kThickFrameBytes ? 4 : 64));
   ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), most_held});
   if (crossing.outbound()) round_bytes_ += crossing.ring.frame_bytes;
-  has_thin_links_ |= most_held > 1;
+  gathers_ |= most_held > 1;
+}
+
+void Trunk::set_timing(const Timing& timing) {
+  timing_ = timing;
+  double hold_s = to_seconds(timing.longest_hold);
+  for (const End& end : ends_) hold_s = std::min(hold_s, static_cast<double>(end.most_held) / timing.rounds_per_s);
+  timing_.longest_hold = from_seconds(hold_s);
+  if (timing_.longest_hold < kKeepAlivePeriod) timing_.first_share = 1;
 }
 
 void Trunk::attach(ConnectionPtr connection) {
@@ -30,6 +40,7 @@ void Trunk::attach(ConnectionPtr connection) {
   answered_ = false;
   announcement_sent_ = 0;
   for (End& end : ends_) end.told = 0;
+  entries_.push_back({kSilence, static_cast<std::uint32_t>(timing_.longest_silence / 1ms)});
   flush(true);
 }
 
@@ -46,11 +57,11 @@ void Trunk::flush(bool always) {
     if (end.outbound) queue_frames(end);
   }
   if (always || !entries_.empty()) send_queued();
-  if (has_thin_links_) set_gathering(Gathering::since_after_beat);
+  if (gathers_) set_gathering(Gathering::since_after_beat);
 }
 
 void Trunk::keep_alive() {
-  if (!std::exchange(has_spoken_, false)) flush(true), has_spoken_ = false;
+  if (loop_.now() + kTimerSlack >= spoke_at_ + timing_.longest_silence) flush(true);
 }
 
 void Trunk::flush_if_enough() {
@@ -60,8 +71,9 @@ void Trunk::flush_if_enough() {
 
 void Trunk::beat() {
   if (gathering_ == Gathering::no) return;
-  if (gathering_ == Gathering::since_before_beat) {
-    set_gathering(Gathering::no);
+  if (gathering_ == Gathering::since_before_beat && loop_.now() >= holds_until_) {
+    const bool has_any = std::ranges::any_of(ends_, [](const End& end) { return end.count() > end.told; });
+    has_any&& connection_ ? flush() : set_gathering(Gathering::no);
     flush_if_enough();
     if (gathering_ == Gathering::no) return;
   }
@@ -70,10 +82,12 @@ void Trunk::beat() {
 }
 
 void Trunk::set_gathering(Gathering gathering) {
-  gathering_ = gathering;
+  const double share = std::exchange(gathering_, gathering) == Gathering::no ? timing_.first_share : 1;
+  holds_until_ = loop_.now() + from_seconds(share * to_seconds(timing_.longest_hold));
   for (End& end : ends_) {
     const Round held = end.outbound ? std::clamp<Round>(kEnoughBytes / round_bytes_, 1, end.most_held) : end.most_held;
-    end.enough = end.told + (gathering == Gathering::no ? 1 : held);
+    end.enough =
+        end.told + (gathering == Gathering::no ? 1 : static_cast<Round>(std::ceil(share * static_cast<double>(held))));
     end.outbound ? end.ring.wake_reader_at(end.enough) : end.ring.wake_writer_at(end.enough);
   }
   if (gathering != Gathering::no) on_gathering();
@@ -99,7 +113,7 @@ void Trunk::queue_frames(End& end) {
 void Trunk::send_queued() {
   const auto [sent_ns, echo_ns] = round_trip_.stamp(loop_.now());
   entries_.push_back({kStamps, echo_ns ? 1U : 0U, sent_ns, echo_ns.value_or(0)});
-  has_spoken_ = true;
+  spoke_at_ = loop_.now();
   connection_->send(kBatch, Buffer::copy_of(std::as_bytes(std::span(entries_))), std::exchange(body_, {}));
   entries_.clear();
   body_bytes_ = 0;
@@ -115,6 +129,10 @@ void Trunk::receive(const Message& message) {
     std::memcpy(static_cast<void*>(&entry), message.head.data() + offset, sizeof entry);
     if (entry.link == kStamps) {
       take_stamps(entry);
+      continue;
+    }
+    if (entry.link == kSilence) {
+      if (gauge_ != nullptr) gauge_->longest_silence.store(entry.count * 1ms, std::memory_order_relaxed);
       continue;
     }
     if (entry.link == kAnnouncement) {

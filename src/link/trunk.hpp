@@ -4,8 +4,9 @@
 // has been read at the far end, so a new connection just starts again from the last credit.
 //
 // A message costs as much as tens of kilobytes, so after sending one the trunk gathers: it holds back what follows
-// until there is enough for another, or until the relay's beat. It never holds more than a quarter of a link's lead, so
-// every cycle of waits keeps most of its rounds in motion. After a quiet spell, the first frame goes at once.
+// until there is enough for another. It never holds more than a quarter of a link's lead, so every cycle of waits keeps
+// most of its rounds in motion, nor for longer than those rounds should take. After a quiet spell, the first frame goes
+// at once.
 #pragma once
 
 #include "core/loop.hpp"
@@ -16,10 +17,18 @@ namespace tidelock {
 
 class Trunk {
  public:
+  struct Timing {
+    double rounds_per_s = 0;  // That the run should go at.
+    Duration longest_hold{};  // However deep the links are. It holds until the next beat in any case.
+    Duration longest_silence = kKeepAlivePeriod;
+    double first_share = 1;  // Of a full message, after a quiet spell. Trunks differ, so they do not send all at once.
+  };
+
   // `gauge`, if there is one, must outlast it.
   Trunk(Loop& loop, RegionPtr region, TrunkGauge* gauge = nullptr)
       : loop_(loop), region_(std::move(region)), gauge_(gauge) {}
   void add(const Crossing& crossing);
+  void set_timing(const Timing& timing);  // Once it has its links.
 
   void attach(ConnectionPtr connection);
   bool connected() const { return connection_ != nullptr; }
@@ -29,7 +38,7 @@ class Trunk {
 
   // Sends the frames and credits that are new, and with `always` something even if there are none.
   void flush(bool always = false);
-  // Sends something, unless it has since the last call.
+  // Sends something, if it has been silent for as long as it may.
   void keep_alive();
   // The same as flush(), unless it is gathering and has not got enough.
   void flush_if_enough();
@@ -62,7 +71,7 @@ class Trunk {
   };
   enum class Gathering : std::uint8_t {
     no,
-    since_before_beat,  // The next beat ends it.
+    since_before_beat,  // The next beat ends it, once its time is up.
     since_after_beat,
   };
 
@@ -77,10 +86,12 @@ class Trunk {
   RegionPtr region_;
   TrunkGauge* gauge_;
   RoundTrip round_trip_;
-  bool has_spoken_ = false;
+  Timing timing_;
+  Time spoke_at_{};
+  Time holds_until_{};
   std::vector<End> ends_;        // By link.
   std::size_t round_bytes_ = 0;  // Outbound.
-  bool has_thin_links_ = false;
+  bool gathers_ = false;
   Gathering gathering_ = Gathering::no;
   ConnectionPtr connection_;
   bool answered_ = false;

@@ -35,6 +35,7 @@ Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, 
       furthest_read_(furthest_read),
       on_change_(std::move(on_change)),
       most_backlog_(std::max<Round>(kLeastBacklog, tuning.backlog_bytes / frame_bytes())),
+      has_spare_memory_(tuning.has_spare_memory),
       end_(tail_.first),
       recent_(memory_for(tail_, access.directory, tuning)),
       ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {
@@ -152,11 +153,14 @@ void Fanout::inherit(RecentRecords earlier) {
     recent_.inherit(std::move(earlier));
 }
 
-// A coded log keeps what its node has yet to read, and some of what a rewind would read again.
+// A coded log keeps what its node has yet to read, and what a rewind would read again. To decode those from shards
+// would slow a run just when it is behind.
 void Fanout::shed() {
   const Round cushion = recent_.most_bytes() / 8 / frame_bytes();
   const Round read = tail_.ensemble.code.is_mirror() ? kForever : furthest_read_ - std::min(furthest_read_, cushion);
-  recent_.shed(std::min(committed_, read), access_.loop.now());
+  const bool may_grow =
+      recent_.is_overfull() && !access_.directory.ended() && has_spare_memory_ != nullptr && has_spare_memory_();
+  recent_.shed(std::min(committed_, read), may_grow ? read : kForever, access_.loop.now());
 }
 
 void Fanout::tick() {

@@ -39,6 +39,9 @@ class Fanout {
   void send_probe(std::uint64_t probe);
   bool has_quorum_for(std::uint64_t probe) const;
 
+  void note_rewind_point(Round round) {
+    if (!tail_.ensemble.code.is_mirror()) recent_.note_rewind_point(round);
+  }
   RecentRecords& recent() { return recent_; }
   // A rewind follows most seals, and reads the last rounds again. From shards that takes seven machines' disks.
   RecentRecords bequeath(Round end);
@@ -63,6 +66,7 @@ class Fanout {
   Task on_change_;
   std::deque<MemberLink> links_;  // To the members after the first.
   Round most_backlog_;
+  bool (*has_spare_memory_)();
   Round end_;
   bool has_plan_ = false;
   Round to_witness_ = 0;

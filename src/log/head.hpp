@@ -52,6 +52,7 @@ class Head {
 
   // Whole committed records from `wanted.first` on, if they are still in memory.
   Buffers recent(Rounds wanted) const { return tail_->recent().find(wanted.within({0, committed()})); }
+  void note_rewind_point(Round round) { tail_->note_rewind_point(round); }  // Where its node would start again.
   RecentRecords bequeath() { return tail_->bequeath(committed_); }
   void inherit(RecentRecords earlier) { tail_->inherit(std::move(earlier)); }
   Duration commit_wait() const { return uncommitted_.empty() ? 0ns : access_.loop.now() - uncommitted_.front().time; }

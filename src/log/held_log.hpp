@@ -91,6 +91,9 @@ class HeldLog {
     return head_ ? head_->recent(wanted) : bequest_ ? bequest_->find(wanted) : Buffers{};
   }
   void note_read(Round end) { furthest_read_ = std::max(furthest_read_, end); }
+  void note_rewind_point(Round round) {
+    if (head_) head_->note_rewind_point(round);
+  }
   // Runs `task` once, when the head commits more or stops, or within a second or so.
   void await_commit(Task task) { readers_.push_back(std::move(task)); }
 

@@ -14,6 +14,7 @@ class RecentRecords {
   explicit RecentRecords(std::size_t most_bytes) : most_bytes_(most_bytes) {}
 
   std::size_t most_bytes() const { return most_bytes_; }
+  bool is_overfull() const { return bytes_ > most_bytes_; }
   // Each call's frames follow on from the last's.
   void add(const Frames& frames) { bytes_ += batches_.emplace_back(frames).records.size(); }
   Round first() const { return batches_.empty() ? kForever : batches_.front().first; }
@@ -33,14 +34,17 @@ class RecentRecords {
   void inherit(RecentRecords earlier) {
     batches_.insert(batches_.begin(), earlier.batches_.begin(), earlier.batches_.end());
     bytes_ += earlier.bytes_;
+    rewinds_to_ = earlier.rewinds_to_;
   }
 
+  void note_rewind_point(Round round) { rewinds_to_ = round; }
   void note_audience(Time now) { audience_until_ = now + 1s; }
 
-  void shed(Round wanted_from, Time now) {
+  // Only the rounds from `needed_from` on may take more than most_bytes().
+  void shed(Round wanted_from, Round needed_from, Time now) {
     const std::size_t least_bytes = now <= audience_until_ ? kAudienceBytes : 0;
-    while (!batches_.empty() &&
-           (bytes_ > most_bytes_ || (bytes_ > least_bytes && batches_.front().end() <= wanted_from))) {
+    while (bytes_ > std::min(least_bytes, most_bytes_) &&
+           batches_.front().end() <= (bytes_ > most_bytes_ ? needed_from : std::min(wanted_from, rewinds_to_))) {
       bytes_ -= batches_.front().records.size();
       batches_.pop_front();
     }
@@ -64,6 +68,7 @@ class RecentRecords {
   std::size_t most_bytes_;
   std::deque<Frames> batches_;
   std::size_t bytes_ = 0;
+  Round rewinds_to_ = kForever;
   Time audience_until_ = -kNever;
 };
 

@@ -20,6 +20,9 @@ class LogService {
   void limit(LogId feed, Round end) {
     if (logs_.contains(feed)) logs_.at(feed).limit(end);
   }
+  void note_rewind_points(const std::function<Round(LogId)>& of_log) {
+    for (auto& [log, held] : logs_) held.note_rewind_point(of_log(log));
+  }
   void press_repair(LogId log, CopyId id) { repairer_.press(log, id); }
   void read_back(LogId log, CopyId id) { read_backs_.ask(log, id); }
   void release(LogId log, CopyId id);

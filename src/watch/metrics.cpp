@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/by_stage.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -44,6 +46,14 @@ class Exposition {
 
 template <class T>
 using Labelled = std::vector<std::pair<std::string, const T*>>;
+
+// A plugin may call its stage anything.
+std::string escaped(const std::string& text) {
+  std::string safe;
+  for (const char letter : text)
+    safe += letter == '\n' ? "\\n" : letter == '"' || letter == '\\' ? std::string{'\\', letter} : std::string{letter};
+  return safe;
+}
 
 std::string label_of(const std::string& run) { return fmt::format(R"(run="{}")", run); }
 
@@ -130,20 +140,30 @@ void add_nodes(Exposition& out, const Labelled<Status>& runs, MachineId self) {
            [](const NodeReport& node) { return std::max(node.processes, 1U) - 1; });
 }
 
+// Of very many, those from one node to one stage are added up.
 void add_links(Exposition& out, const Labelled<Status>& runs, MachineId self) {
-  Labelled<LinkStatus> links;
+  struct Sum {
+    std::uint64_t occupancy = 0;
+    std::uint64_t peak = 0;
+    std::uint64_t bound = 0;
+  };
+  std::map<std::string, Sum> sums;
   for (const auto& [run, status] : runs) {
     for (const LinkStatus& link : status->links) {
       const NodeStatus& writer = status->nodes.at(link.spec.from);
       if (writer.machine != self) continue;
-      const std::string& reader = status->nodes.at(link.spec.to).name;
-      links.emplace_back(fmt::format(R"({},link="{}",from="{}",to="{}")", run, link.id, writer.name, reader), &link);
+      const NodeStatus& reader = status->nodes.at(link.spec.to);
+      Sum& sum = sums[has_many_links(*status)
+                          ? fmt::format(R"({},from="{}",to_stage="{}")", run, writer.name, escaped(reader.stage))
+                          : fmt::format(R"({},link="{}",from="{}",to="{}")", run, link.id, writer.name, reader.name)];
+      sum = {sum.occupancy + link.occupancy, sum.peak + link.peak, sum.bound + link.spec.bound};
     }
   }
-  out.each("link_occupancy_frames", "Frames handed to the link and not yet read.", links, &LinkStatus::occupancy);
-  out.each("link_peak_frames", "The highest occupancy of the whole run.", links, &LinkStatus::peak);
-  out.each("link_bound_frames", "The most that the link may hold.", links,
-           [](const LinkStatus& link) { return link.spec.bound; });
+  Labelled<Sum> links;
+  for (const auto& [labels, sum] : sums) links.emplace_back(labels, &sum);
+  out.each("link_occupancy_frames", "Frames handed to the link and not yet read.", links, &Sum::occupancy);
+  out.each("link_peak_frames", "The highest occupancy of the whole run.", links, &Sum::peak);
+  out.each("link_bound_frames", "The most that the link may hold.", links, &Sum::bound);
 }
 
 void add_logs(Exposition& out, const Labelled<Status>& runs, MachineId self) {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "graph/cut.hpp"
 #include "graph/determinism.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/placement.hpp"
@@ -57,6 +58,46 @@ TEST(Design, VisibilitiesDependOnNeitherTheLinksDelaysNorTheEngines) {
   design.delay = 13;
   design.bound = 14;
   EXPECT_TRUE(second_integration(design) == expected);
+}
+
+TEST(Design, LinksThatAreSizedByLatencyGiveTheSameVisibilities) {
+  Design design = small_design(5);
+  design.integration = 64;
+  const std::string expected = second_integration(design);
+  design.delay = design.bound = 0;
+  design.latency_s = 501 * design.round_seconds();
+  for (const std::size_t engines : {3, 16}) {
+    design.engines = engines;
+    EXPECT_TRUE(second_integration(design) == expected) << engines;
+  }
+}
+
+TEST(Design, ItsLatencyIsAsAskedOrAtMostThreeSecondsAndNearlyHalfOfItHidesAnyStumble) {
+  for (const auto& [inputs, channels, latency_s] :
+       {std::tuple(16U, 128U, std::optional<double>()), {64, 128, {}}, {64, 16, 2}, {8, 1024, 10}}) {
+    const Graph graph = graph_of({.layout = spiral_layout(inputs, 500),
+                                  .channels = channels,
+                                  .machines = inputs * 7 / 6,
+                                  .control = true,
+                                  .latency_s = latency_s});
+    const double rounds = latency_s.value_or(3) * graph.rate;
+    EXPECT_NEAR(cut_shape(graph).depth(), rounds - 1, 1);
+    std::vector<Round> hidden = rounds_hidden(graph);
+    EXPECT_EQ(std::erase(hidden, 0), graph.outputs.size());
+    EXPECT_GT(std::ranges::min(hidden), 0.45 * rounds);
+  }
+}
+
+TEST(Design, ByDefaultItsLinksFitTheMachinesAndALatencyThatCannotBeHadIsRefused) {
+  Design design{.layout = spiral_layout(64, 500), .machines = 4};
+  std::size_t bytes = 0;
+  const Graph graph = graph_of(design);
+  for (const LinkSpec& link : graph.links) bytes += std::size_t{link.bound} * link.frame_bytes;
+  EXPECT_LT(bytes / design.machines, 1500 * kMiB);
+  for (const double latency_s : {0.0, -1.0, 1e-4, 1e6, std::nan("")}) {
+    design.latency_s = latency_s;
+    EXPECT_THROW(write_graph(design), BadInput) << latency_s;
+  }
 }
 
 TEST(Design, EnginesThatDivideChannelsUnevenlyOrDivideTimeGiveTheSameVisibilities) {

@@ -26,6 +26,10 @@ void CutTaker::want_next_cut(NodeId node) {
   supervisor_.want_cut(node, next == take.end() ? 0 : *next);
 }
 
+Round CutTaker::rewind_point(NodeId node) const {
+  return cuts_.empty() ? kForever : shape_.round_at(node, cuts_[shape_.part[node]].held);
+}
+
 void CutTaker::keep(const Snapshot& snapshot) {
   checkpoints_.add(snapshot);
   checkpoints_.verify(snapshot.cut, snapshot.node);

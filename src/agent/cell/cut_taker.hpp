@@ -16,6 +16,8 @@ class CutTaker {
   // Drops the snapshots that are no longer wanted.
   void obey(std::vector<CutDirective> by_part);
   void want_next_cut(NodeId node);
+  // Where the node would start again, if something failed now.
+  Round rewind_point(NodeId node) const;
   void keep(const Snapshot& snapshot);
   // The cuts that were asked for when one of those nodes was already past them.
   std::vector<Round> missed(PartId part, const std::vector<NodeId>& nodes) const;

@@ -24,6 +24,7 @@ class Runner {
   // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
   void obey(const RunDirective& directive, Incarnation coordinator);
+  Round rewind_point(NodeId node) const { return cut_taker_.rewind_point(node); }
   void pump();
   void report(RunReport& report);
   // The share of its scheduled rate that the run has missed since this was last asked, if it is behind.

@@ -1,6 +1,7 @@
 #include "agent/cell/wiring.hpp"
 
 #include "agent/cell/crowding.hpp"
+#include "agent/cell/watchers.hpp"
 #include "link/loans.hpp"
 #include "link/scheduler.hpp"
 
@@ -182,6 +183,9 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   give_rings_to_nodes(graph, shape, *this);
   give_rings_to_relay(graph, plan, *this);
   if (plan.clock().pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
+  relay.rounds_per_s = plan.expected_rate(graph);
+  relay.watchers = choose_watchers(self, plan.machines[self].rack, relay.peers);
+  relay.watch_period = std::max(kKeepAlivePeriod, plan.patience_with(self) / 8);
 }
 
 void Wiring::prepare(Region& region) const {

@@ -18,6 +18,18 @@ constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick
 constexpr Duration kRedial = 2s;
 constexpr std::size_t kMostQueuedBytes = 16 * kKiB;  // Room for a few that are made in one turn of the loop.
 constexpr int kLongestRestPeriods = 12;              // Less than a new coordinator waits for the next machine to call.
+
+// The peers that it watches are a fair sample of all. Of the others, only the slowest few can tell anything.
+void keep_the_telling(std::vector<TrunkLag>& trunks) {
+  constexpr std::size_t kSlowest = 3;
+  constexpr std::size_t kMost = 16;
+  if (trunks.size() <= kMost) return;
+  const auto rest = trunks.begin() + kSlowest;
+  std::ranges::nth_element(trunks, rest, std::greater(), &TrunkLag::round_trip_us);
+  trunks.erase(std::remove_if(rest, trunks.end(), [](const TrunkLag& trunk) { return !trunk.watched; }), trunks.end());
+  trunks.resize(std::min(trunks.size(), kMost));
+}
+
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
@@ -35,6 +47,7 @@ CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& stor
 
 void CoordinatorSession::on_new_map() {
   ticker_.set_period(follower_.map().report_period());
+  hidden_ = patience_with(follower_.map(), follower_.map().find_machine(follower_.map().coordinator.name));
   is_store_live_ |= followed_ != 0 || follower_.map().coordinator.incarnation == self_.incarnation;
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
@@ -97,9 +110,10 @@ void CoordinatorSession::report(bool urgent) {
   reports_rest_until_ = loop_.now() + rest_for_logs(follower_.map());
   const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
   trunk_.reset();
-  for (const auto& [run, share] : report->runs) {
+  for (auto& [run, share] : report->runs) {
     const auto trunk = std::ranges::find(share.trunks, coordinator, &TrunkLag::peer);
     if (trunk != share.trunks.end()) trunk_ = *trunk;
+    keep_the_telling(share.trunks);
   }
   // Each report is whole, so on a slow path a queue of them would only make all that arrive out of date.
   if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
@@ -195,7 +209,7 @@ void CoordinatorSession::poll_map() {
 Duration CoordinatorSession::patience() const {
   if (trunk_ && hung_up_) return kPulsePatienceIfGone;
   const Duration most = kPulsePatience + (hung_up_ ? 0ms : grace());
-  return trunk_ && trunk_->silent ? std::min(tolerance_, most) : most;
+  return std::max(hung_up_ ? 0ms : hidden_, trunk_ && trunk_->silent ? std::min(tolerance_, most) : most);
 }
 
 void CoordinatorSession::poll_pulse() {

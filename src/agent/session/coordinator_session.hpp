@@ -61,6 +61,7 @@ class CoordinatorSession {
   bool hung_up_ = false;
   std::optional<TrunkLag> trunk_;  // To the coordinator's machine.
   Duration tolerance_ = kNever;
+  Duration hidden_{};  // The patience that deep links allow with the coordinator's machine.
   bool store_was_silent_ = false;
   FadingPeak stall_s_{2s};
   Time ticked_at_;

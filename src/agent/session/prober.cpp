@@ -12,6 +12,7 @@ constexpr Duration kPingPeriod = 400ms;
 constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
 constexpr int kPingsPerCheck = 10;  // Then it dials again in any case, since a firewall may spare only old connections.
 constexpr int kSentries = 3;
+constexpr std::size_t kSuspectsPerPing = 8;
 
 // Only that agent answers, so one whose address leads to another counts as out of reach.
 struct Ping {
@@ -47,11 +48,6 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
       for (const Holder& other : holders) join(holder.machine, other.machine);
     }
   }
-  if (!plan.computes()) return;
-  for (const LinkSpec& link : graph.links) join(plan.placement[link.from], plan.placement[link.to]);
-  if (plan.options.clock.pacing == Pacing::barrier && std::ranges::count(plan.placement, self) > 0) {
-    join(self, std::ranges::min(plan.placement));
-  }
 }
 
 }  // namespace
@@ -79,7 +75,7 @@ Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 
 // A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
 void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
-  if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear();
+  if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear(), suspects_.clear();
   ticker_.set_period(kPingPeriod + grace_for_logs(map_) / kPingsPerConnection);
   std::set<MachineId> wanted;
   add_sentry_duty(map_, self, wanted);
@@ -90,27 +86,49 @@ void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
     const auto& [id, peer] = entry;
     if (id >= map_.machines.size()) return true;
     const Machine& machine = map_.machines[id];
-    return peer.incarnation != machine.incarnation || !(peer.unreachable() || (machine.up && wanted.contains(id)));
+    return peer.incarnation != machine.incarnation ||
+           !(peer.unreachable() || (machine.up && (peer.is_suspect || wanted.contains(id))));
   });
   for (const MachineId id : wanted) also_watch(id);
 }
 
 void Prober::also_watch(MachineId peer) {
   if (peer >= map_.machines.size() || !map_.machines[peer].up) return;
-  peers_.try_emplace(peer, Peer{map_.machines[peer].incarnation});
+  peers_.try_emplace(peer, Peer{map_.machines[peer].incarnation}).first->second.is_suspect = false;
+}
+
+// A few at a time: when a generation starts, every trunk is silent.
+void Prober::take_up_suspects() {
+  std::erase_if(peers_, [](const auto& entry) { return entry.second.is_suspect && entry.second.unanswered == 0; });
+  for (std::size_t count = 0; count < std::min(kSuspectsPerPing, suspects_.size()); ++count) {
+    const MachineId id = suspects_[next_suspect_++ % suspects_.size()];
+    if (id < map_.machines.size() && map_.machines[id].up)
+      peers_.try_emplace(id, Peer{map_.machines[id].incarnation, true});
+  }
+}
+
+void Prober::check_oldest_connection() {
+  const auto age = [&](const auto& entry) {
+    return entry.second.unanswered == 0 ? pings_ - entry.second.dialled_at : 0;
+  };
+  const auto oldest = std::ranges::max_element(peers_, {}, age);
+  if (oldest != peers_.end() && age(*oldest) >= kPingsPerCheck) dial(oldest->first, oldest->second);
 }
 
 void Prober::ping_all() {
-  const bool check = ++pings_ % kPingsPerCheck == 0;
+  ++pings_;
+  take_up_suspects();
+  check_oldest_connection();
   for (auto& [id, peer] : peers_) {
     if (peer.unanswered == 0) peer.previous.reset();
-    if (!peer.connection || (peer.unanswered == 0 ? check : peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
+    if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
     send(*peer.connection, Ping{peer.incarnation});
     ++peer.unanswered;
   }
 }
 
 void Prober::dial(MachineId id, Peer& peer) {
+  peer.dialled_at = pings_;
   peer.previous = std::exchange(peer.connection, network_.dial(map_.machines[id].address, Lane::echo));
   if (peer.previous) peer.previous->on_close = [](const std::string&) {};
   peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };

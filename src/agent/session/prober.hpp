@@ -1,5 +1,8 @@
 // Finds the peers that this machine works with and cannot reach. Both may still hear the coordinator, which would
 // otherwise see two healthy machines and a graph that has stopped. To reach a peer is also to be able to dial it.
+//
+// It pings only the few machines that this one shares a log with. Those that it shares links with can be hundreds, and
+// their trunks say which of them are worth a ping.
 #pragma once
 
 #include "cluster/run_graphs.hpp"
@@ -12,30 +15,38 @@ class Prober {
   Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self);
   ~Prober();
 
-  // From now on it watches the machines that this one shares a link or an open log with, and any that are silent.
+  // From now on it watches the machines that this one shares an open log with, and any that are silent.
   void follow_map(const RunGraphs& graphs, MachineId self);
   void also_watch(MachineId peer);
+  // The peers whose trunks are silent just now.
+  void suspect(std::vector<MachineId> peers) { suspects_ = std::move(peers); }
   std::vector<Incarnation> unreachable() const;
   void say_yes(ConnectionPtr connection);  // Once, as to a ping.
 
  private:
   struct Peer {
     Incarnation incarnation = 0;
+    bool is_suspect = false;  // So it is watched only until it answers.
     ConnectionPtr connection;
-    ConnectionPtr previous;  // It may yet answer, if handshakes are merely slow.
-    int unanswered = 0;      // Counting pings instead of time, so that a pause of this process blames nobody.
+    ConnectionPtr previous;        // It may yet answer, if handshakes are merely slow.
+    int unanswered = 0;            // Counting pings instead of time, so that a pause of this process blames nobody.
+    std::uint64_t dialled_at = 0;  // In pings.
     bool unreachable() const;
   };
   struct Caller {
     ConnectionPtr connection;
   };
 
+  void take_up_suspects();
+  void check_oldest_connection();
   void ping_all();
   void dial(MachineId id, Peer& peer);
 
   Network& network_;
   const ClusterMap& map_;
   std::map<MachineId, Peer> peers_;
+  std::vector<MachineId> suspects_;
+  std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
   Sessions<Caller> callers_;
   Ticker ticker_;

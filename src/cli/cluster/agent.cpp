@@ -104,6 +104,7 @@ int serve(const Options& options) {
                      .address = address,
                      .cores = options.coordinate_only ? 0 : usable_cores(),
                      .pid = getpid(),
+                     .log_tuning = {.has_spare_memory = has_spare_memory},
                      .page = page,
                      .core_set = core_set,
                      .bandwidth = options.bandwidth,

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cli/command.hpp"
+#include "cli/graph/slack.hpp"
 #include "cli/graph/traffic.hpp"
 #include "clock/ticks.hpp"
 #include "cluster/rack_loss.hpp"
@@ -142,7 +143,7 @@ void print_rate(const Graph& graph, const Placement& where, const Options& optio
       graph.rate, describe(graph, loop), std::ceil(loop.seconds * graph.rate));
 }
 
-// The longest that a trunk waits to fill a message with thin links' frames (src/link/relay.cpp). A link that is too
+// Two of the relay's beats: the least that a trunk waits to fill a message with thin links' frames. A link that is too
 // short for that forces more messages, and those are what limit a corner turn.
 Duration gathering_time(const Graph& graph, const Placement& where) {
   std::map<MachineId, std::set<MachineId>> peers;
@@ -204,6 +205,7 @@ int check(const Options& options) {
   if (!where.empty()) print_traffic(graph, machines, where);
   print_rate(graph, where, options);
   print_clocks(graph, where, options);
+  print_slack(graph, where);
   warn_of_slow_stage(graph);
   warn_of_skews(graph);
   return 0;

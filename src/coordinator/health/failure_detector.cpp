@@ -13,6 +13,7 @@ constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
 constexpr Duration kLeastLateness = 90ms;
 constexpr Duration kLatenessPerMachine = 4ms;  // Among many, some machine or other often stands still for a moment.
+constexpr Duration kMostLateness = 475ms;
 constexpr Duration kPatienceIfHeardByPeers = 2s;
 constexpr int kWitnessesAgainstReports = 3;
 constexpr Duration kLongRoundTrip = 1s;
@@ -21,7 +22,7 @@ constexpr std::uint32_t kOwnStallMs = 40;
 
 // A report may be equally late in a cluster of any size.
 Duration least_patience(const ClusterRecord& cluster) {
-  return std::max(cluster.report_period() + 475ms, 4 * cluster.report_period());
+  return std::max(cluster.report_period() + kMostLateness, 4 * cluster.report_period());
 }
 
 }  // namespace
@@ -45,7 +46,8 @@ bool FailureDetector::lives(const Member& member) const {
   // After a mere reset, an agent dials again at once.
   // While its frames flow, its reports are merely stuck, or this machine is the one at fault.
   const Duration patience = member.is_heard_by_peers ? std::max(patience_, kPatienceIfHeardByPeers) : patience_;
-  return now - member.heard_at < patience && (!member.hung_up_at || now - *member.hung_up_at < moment());
+  return now - member.heard_at < std::max(patience, report_period_ + member.hidden) &&
+         (!member.hung_up_at || now - *member.hung_up_at < moment());
 }
 
 bool FailureDetector::hear(Report report) {
@@ -117,10 +119,13 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
     const Machine& sender = member.report.machine;
     const bool ghost = member.report.position.sequence < sequence_ && replaced_.contains(sender.incarnation) &&
                        cluster.has_other(sender);
+    const auto known = ids.find(name);
+    member.hidden =
+        known != ids.end() && cluster.machines[known->second].up ? patience_with(cluster, known->second) : 0ms;
     member.written_off = ghost || !lives(member);
     if (member.written_off) continue;
     ++alive_;
-    if (const auto known = ids.find(name); known != ids.end()) {
+    if (known != ids.end()) {
       by_id_[known->second] = &member;
     } else {
       cluster.machines.push_back(member.report.machine);
@@ -212,13 +217,17 @@ void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
 
 // On a starved host all are late now and then, and it means nothing.
 Duration FailureDetector::tolerance() const {
-  return grace_ + std::max({kLeastLateness, kLatenessPerMachine * std::ssize(by_id_), from_seconds(2 * jitter_s_)});
+  return grace_ + std::max({kLeastLateness, std::min(kMostLateness, kLatenessPerMachine * std::ssize(by_id_)),
+                            from_seconds(2 * jitter_s_)});
 }
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
-// wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.
+// wait for half a second if its watchers miss it. If they are several, that is so even if its reports do get through.
 void FailureDetector::hear_witnesses() {
-  const auto is_late = [&](MachineId id) { return loop_.now() - by_id_[id]->heard_at > lateness_limit(); };
+  const auto is_late = [&](MachineId id) {
+    return loop_.now() - by_id_[id]->heard_at > std::max(lateness_limit(), by_id_[id]->hidden);
+  };
+  const auto hidden = [&](MachineId id) { return id < by_id_.size() && is_alive(id) ? by_id_[id]->hidden : 0ms; };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
   std::vector<MachineId> deaf;  // They hear none of their peers.
@@ -228,14 +237,19 @@ void FailureDetector::hear_witnesses() {
     late += is_late(id) ? 1 : 0;
     for (const auto& [run, share] : by_id_[id]->report.runs) {
       const auto misses = [&](const TrunkLag& trunk) {
-        return trunk.silent && trunk.round_trip_us * 1us > tolerance();
+        return trunk.silent && trunk.round_trip_us * 1us > std::max(tolerance(), hidden(trunk.peer));
+      };
+      const auto is_deaf_to = [&](const TrunkLag& trunk) {
+        return trunk.silent && trunk.round_trip_us * 1us > std::max(tolerance(), hidden(id));
       };
       if (is_late(id)) continue;
-      if (std::ssize(share.trunks) >= kWitnessesAgainstReports && std::ranges::all_of(share.trunks, misses))
+      std::vector<TrunkLag> watched;
+      std::ranges::copy_if(share.trunks, std::back_inserter(watched), &TrunkLag::watched);
+      if (std::ssize(watched) >= kWitnessesAgainstReports && std::ranges::all_of(watched, is_deaf_to))
         deaf.push_back(id);
-      const auto missing = std::ranges::count(share.trunks, true, &TrunkLag::silent);
-      if (missing > 2 && 2 * missing > std::ssize(share.trunks)) continue;  // The fault is its own.
-      for (const TrunkLag& trunk : share.trunks) {
+      const auto missing = std::ranges::count(watched, true, &TrunkLag::silent);
+      if (missing > 2 && 2 * missing > std::ssize(watched)) continue;  // The fault is its own.
+      for (const TrunkLag& trunk : watched) {
         if (trunk.peer < by_id_.size()) ++(misses(trunk) ? missed_by : heard_by)[trunk.peer];
       }
     }

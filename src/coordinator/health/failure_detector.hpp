@@ -2,7 +2,7 @@
 //
 // A wrong guess costs one rewind and nothing else, so it guesses early: a machine is dead once its connection has
 // closed or it has been silent for half a second, and is set aside sooner if its peers miss it too. If the dead keep
-// coming back, it grows more patient.
+// coming back, it grows more patient. Where deep links hide a machine's silence from the outputs, it waits longer.
 #pragma once
 
 #include <map>
@@ -88,6 +88,7 @@ class FailureDetector {
     bool written_off = false;
     bool is_heard_by_peers = false;
     FadingPeak jitter_s{5s};  // How late its reports have lately been.
+    Duration hidden{};        // See patience_with().
     Duration longest_gap{};   // Between two of its reports, since the last update.
   };
 

@@ -25,6 +25,22 @@ std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const Ru
   return machines;
 }
 
+// A feed waits for its head however deep the links are, so there is a most.
+std::vector<std::uint16_t> patience_ms(const Plan& plan, const Graph& graph) {
+  constexpr double kMostMs = 1000;
+  const std::vector<Round> hidden = rounds_hidden(graph);
+  const auto of_node = [&](Round rounds) {
+    const double ms = 500 * static_cast<double>(rounds) / plan.expected_rate(graph);
+    return static_cast<std::uint16_t>(rounds == kForever ? 0 : std::min(kMostMs, ms));
+  };
+  std::vector<std::uint16_t> patience(plan.machines.size(), of_node(std::ranges::max(hidden)));
+  for (NodeId node = 0; node < hidden.size(); ++node) {
+    std::uint16_t& least = patience[plan.placement[node]];
+    least = std::min(least, of_node(hidden[node]));
+  }
+  return patience;
+}
+
 void note_hangs(Plan& plan, const CutShape& shape, const Progress& progress) {
   for (NodeId node = 0; node < progress.nodes.size(); ++node) {
     const NodeReport& report = progress.nodes[node];
@@ -151,6 +167,7 @@ void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
     if (placement[node] != plan.placement[node]) plan.moved_in[node] = reports.cluster().history.next().sequence;
   }
   plan.placement = std::move(placement);
+  plan.patience_ms = patience_ms(plan, *graph_);
   plan.cuts = std::move(cuts);
   note_hangs(plan, cuts_.shape(), progress_);
   plan.halted = false;

@@ -122,7 +122,8 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   std::vector<Accusation> accusations;
   for (const auto& [suspect, allowed] : signs) {
     double& guilt = guilt_[suspect];
-    guilt = std::min(1.0, guilt + to_seconds(elapsed) / to_seconds(allowed));
+    guilt = std::min(
+        1.0, guilt + to_seconds(elapsed) / to_seconds(std::max(allowed, 2 * plan.patience_with(suspect.first))));
     const auto [id, symptom] = suspect;
     if (guilt < 1) continue;
     // A slow network makes its disk look slow too.

@@ -236,8 +236,9 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
                       "off; its machine may be short of memory",
                       name, report.deaths));
     }
-    status.nodes.push_back({name, plan.placement[node], report, progress.redone[node].count});
+    status.nodes.push_back({name, plan.placement[node], report, progress.redone[node].count, graph.nodes[node].stage});
   }
+  status.link_count = graph.links.size();
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/by_stage.hpp"
 #include "watch/page.hpp"
 
 namespace tidelock {
@@ -53,10 +54,11 @@ void Monitor::handle(const HttpRequest& request, HttpServer::Reply reply) {
     return reply({.code = 403, .body = Buffer("use 127.0.0.1, or start the agent with --http HOST:PORT\n")});
   }
   if (request.path == "/metrics") {
-    return when_fresh(false, [this, reply] { reply({.type = "text/plain; version=0.0.4", .body = metrics_}); });
+    return when_fresh(Links::own, [this, reply] { reply({.type = "text/plain; version=0.0.4", .body = metrics_}); });
   }
-  if (request.path == "/status.json" || request.path == "/runs.json") {
-    return when_fresh(true, [this, request, reply] { reply_with_json(request, reply); });
+  if (request.path == "/status.json" || request.path == "/runs.json" || request.path == "/page.json") {
+    return when_fresh(request.path == "/status.json" ? Links::all : Links::telling,
+                      [this, request, reply] { reply_with_json(request, reply); });
   }
   const std::span<const PageFile> files = page_files();
   const auto file = std::ranges::find(files, request.path == "/" ? "/index.html" : request.path, &PageFile::path);
@@ -64,21 +66,28 @@ void Monitor::handle(const HttpRequest& request, HttpServer::Reply reply) {
   reply({.type = std::string(file->type), .body = Buffer(std::string(file->text))});
 }
 
+const Buffer& Monitor::Shown::json(bool is_for_page) {
+  Buffer& made = is_for_page ? for_page : whole;
+  if (made.empty()) made = Buffer(is_for_page ? to_page_json(status) : to_json(status));
+  return made;
+}
+
 void Monitor::reply_with_json(const HttpRequest& request, const HttpServer::Reply& reply) {
   const std::string headers =
       is_sibling(request.origin) ? "Access-Control-Allow-Origin: " + request.origin + "\r\n" : "";
-  const ReplyJson give = [=](const Buffer& json) {
-    reply({json.empty() ? 503 : 200, "application/json", json, headers});
+  const auto send = [=](const Buffer& json) { reply({json.empty() ? 503 : 200, "application/json", json, headers}); };
+  if (request.path == "/runs.json") return send(runs_json_);
+  const ReplyJson give = [send, is_for_page = request.path == "/page.json"](Shown* shown) {
+    send(shown != nullptr ? shown->json(is_for_page) : Buffer());
   };
-  if (request.path == "/runs.json") return give(runs_json_);
   constexpr std::string_view kChoice = "run=";
   const bool chooses = request.query.starts_with(kChoice) && !glance_.figures.needs_recovery;
   const std::string name = chooses ? request.query.substr(kChoice.size()) : "";
-  if (statuses_.contains(name)) return give(statuses_.at(name));
-  if (!statuses_.contains("")) return give({});
+  if (statuses_.contains(name)) return give(&statuses_.at(name));
+  if (!statuses_.contains("")) return give(nullptr);
   const auto run = std::ranges::find(runs_, name, &RunSummary::name);
   if (run == runs_.end()) return reply({.code = 404, .body = Buffer("there is no such run\n"), .headers = headers});
-  is_under_way(run->state) ? give({}) : look_up_ended(run->run, give);
+  is_under_way(run->state) ? give(nullptr) : look_up_ended(run->run, give);
 }
 
 // A page whose agent has died turns to the others. No other site's page may read from here.
@@ -88,12 +97,13 @@ bool Monitor::is_sibling(const std::string& origin) const {
 }
 
 // Every machine's metrics are scraped, and each has only its own links in them.
-void Monitor::when_fresh(bool all_links, Task task) {
-  const bool is_enough = has_all_links_ || !all_links;
+void Monitor::when_fresh(Links links, Task task) {
+  const bool is_enough = links_ >= links;
   if (is_enough && loop_.now() < stale_at_) return task();
-  if (!waiting_.empty()) return waiting_.push_back(is_enough ? task : Task([this, task] { when_fresh(true, task); }));
+  if (!waiting_.empty())
+    return waiting_.push_back(is_enough ? task : Task([this, links, task] { when_fresh(links, task); }));
   waiting_.push_back(std::move(task));
-  has_all_links_ = all_links;
+  links_ = links;
   stale_at_ = {};
   loop_.after(kAgentPatience, refresh_.guard([this] { finish_refresh(); }));
   const auto go_on = refresh_.guard([this](const Glance& glance) {
@@ -109,7 +119,8 @@ void Monitor::ask_coordinator() {
   for (const RunId run : glance_.others_under_way) requests.push_back({.run = run});
   answers_.resize(unanswered_ = requests.size());
   for (std::size_t i = 0; i < requests.size(); ++i) {
-    if (!has_all_links_) requests[i].links_of = glance_.figures.name;
+    if (links_ != Links::all) requests[i].links_of = glance_.figures.name;
+    requests[i].with_telling_links = links_ == Links::telling;
     calls_.emplace_back(loop_, network_, glance_.coordinator, requests[i], [this, i](std::optional<Status> status) {
       answers_[i] = std::move(status);
       if (--unanswered_ == 0) finish_refresh();
@@ -133,7 +144,7 @@ void Monitor::finish_refresh() {
   statuses_.clear();
   for (Status& status : statuses) {
     std::erase_if(status.runs, [&](const RunSummary& run) { return !glance_.open.contains(run.run); });
-    statuses_.try_emplace("", statuses_[status.name] = Buffer(to_json(status)));
+    statuses_.try_emplace("", statuses_[status.name] = Shown{status});
     if (const auto old = ended_.find(status.run); old != ended_.end() && !old->second.call) ended_.erase(old);
   }
   stale_at_ = loop_.now() + kFreshFor;
@@ -145,15 +156,16 @@ void Monitor::look_up_ended(RunId run, const ReplyJson& reply) {
   if (!ended_.contains(run) && ended_.size() >= kMostEnded) return reply({});
   const auto [entry, is_new] = ended_.try_emplace(run);
   EndedRun& ended = entry->second;
-  if (!is_new && !ended.call) return reply(ended.json);
+  if (!is_new && !ended.call) return reply(ended.shown ? &*ended.shown : nullptr);
   ended.waiting.push_back(reply);
   if (!is_new) return;
   ended.call.emplace(loop_, network_, glance_.coordinator, Request{.run = run},
                      [this, &ended](const std::optional<Status>& status) {
                        ended.call.reset();
-                       ended.json = Buffer(status ? to_json(*status) : "");
+                       if (status) ended.shown = Shown{*status};
                        ended.stale_at = loop_.now() + (status ? kEndedFreshFor : kFreshFor);
-                       for (const ReplyJson& each : std::exchange(ended.waiting, {})) each(ended.json);
+                       for (const ReplyJson& each : std::exchange(ended.waiting, {}))
+                         each(ended.shown ? &*ended.shown : nullptr);
                      });
 }
 

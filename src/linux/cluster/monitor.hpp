@@ -1,4 +1,5 @@
 // An agent's web page and metrics: `/`, `/runs.json`, `/status.json`, `/status.json?run=NAME` and `/metrics`.
+// The page asks for `/page.json`, which stays small however large the graph is.
 //
 // It has its own thread, and does nothing until it is asked. Then it gets the status of each run that is under way from
 // the coordinator, as a client would, and all who ask within a short while share those answers. So watchers cost the
@@ -34,17 +35,26 @@ class Monitor {
   ~Monitor() { loop_.stop(); }
 
  private:
-  using ReplyJson = std::function<void(const Buffer&)>;  // Empty if the coordinator did not answer.
+  enum class Links : std::uint8_t { own, telling, all };  // Each includes those before it.
+  // A status, and its two forms, which are made when first asked for.
+  struct Shown {
+    Status status;
+    Buffer whole;
+    Buffer for_page;
+
+    const Buffer& json(bool is_for_page);
+  };
+  using ReplyJson = std::function<void(Shown*)>;  // Null if the coordinator did not answer.
   struct EndedRun {
     std::optional<StatusCall> call;
     std::vector<ReplyJson> waiting;
-    Buffer json;
+    std::optional<Shown> shown;
     Time stale_at{};
   };
 
   void handle(const HttpRequest& request, HttpServer::Reply reply);
   void reply_with_json(const HttpRequest& request, const HttpServer::Reply& reply);
-  void when_fresh(bool all_links, Task task);
+  void when_fresh(Links links, Task task);
   void ask_coordinator();
   void finish_refresh();
   void look_up_ended(RunId run, const ReplyJson& reply);
@@ -62,7 +72,7 @@ class Monitor {
   std::list<StatusCall> calls_;
   std::vector<std::optional<Status>> answers_;  // That of the run submitted last comes first.
   std::size_t unanswered_ = 0;
-  bool has_all_links_ = false;  // Or else the last one.
+  Links links_ = Links::own;  // Or else the last one.
   Lifetime refresh_;
 
   // What the last one found.
@@ -71,7 +81,7 @@ class Monitor {
   Buffer metrics_;
   std::vector<RunSummary> runs_;
   Buffer runs_json_;
-  std::map<std::string, Buffer> statuses_;  // As JSON, by the run's name. The one submitted last also has no name.
+  std::map<std::string, Shown> statuses_;  // By the run's name. The one submitted last also has no name.
 
   std::map<RunId, EndedRun> ended_;
   std::jthread thread_;

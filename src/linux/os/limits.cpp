@@ -68,6 +68,17 @@ std::uint64_t available_memory(const fs::path& root) {
   return room;
 }
 
+bool has_spare_memory() {
+  static const std::uint64_t least = available_memory() / 2;
+  static std::chrono::steady_clock::time_point stale_at;
+  static bool answer = false;
+  if (const auto now = std::chrono::steady_clock::now(); now >= stale_at) {
+    answer = available_memory() > least;
+    stale_at = now + 100ms;
+  }
+  return answer;
+}
+
 void require_descriptors(std::size_t count) {
   const std::size_t limit = descriptor_limit();
   if (count <= limit) return;

@@ -10,6 +10,8 @@ namespace tidelock {
 std::size_t descriptor_limit();
 // What could be used without swapping, within the limits of this process's control groups. `root` is for tests.
 std::uint64_t available_memory(const std::filesystem::path& root = "/");
+// Whether over half of what was available at the first call still is. It is cheap, and for one thread only.
+bool has_spare_memory();
 
 // Both throw Failure.
 void require_descriptors(std::size_t count);

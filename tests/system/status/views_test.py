@@ -1,11 +1,12 @@
 """What an operator sees while things fail: the events, the terminal view and the page."""
 import importlib.util
+import json
 import re
 import shutil
 import subprocess
 import unittest
 
-from support.watching import PROGRAM, WatchedRun, eventually
+from support.watching import PROGRAM, WatchedRun, eventually, get
 
 HAS_BROWSER = shutil.which("chromedriver") and importlib.util.find_spec("selenium")
 
@@ -60,6 +61,25 @@ class Views(unittest.TestCase):
             eventually(lambda: text in page())
 
         return browser, page, shows
+
+    def test_a_graph_of_very_many_links_is_shown_and_measured_by_its_stages(self):
+        graph, side = self.cluster.folder / "turn.toml", range(48)
+        graph.write_text("\n".join([
+            "name = 'turn'\nrate = 20\ndefaults.frame = 4\n[[output]]\nname = 'out'\nfrom = 'mix0'",
+            *(f"[[node]]\nname = '{stage}{i}'\nstage = '{stage}'\nparams.seed = 1" for stage in ("noise", "mix") for i in side),
+            *(f"[[link]]\nfrom = 'noise{i}'\nto = 'mix{j}'" for i in side for j in side)]))
+        self.cluster.call("submit", graph)
+        browser, _, shows = self.open_browser()
+        browser.get(self.cluster.page)
+        shows("96 nodes, 2,304 links; the worst of each stage")
+        brief, whole = (eventually(lambda: json.load(get(f"{self.cluster.page}/{name}.json"))) for name in ("page", "status"))
+        self.assertEqual([(link["from"], link["to"]) for link in brief["links"]], [("48 x noise", "48 x mix")])
+        self.assertEqual(len(whole["links"]), 2304)
+
+        def bounds():
+            text = "".join(get(each["page"] + "/metrics").read().decode() for each in self.cluster.status()["machines"])
+            return re.findall(r'link_bound_frames{run="turn",from="noise\d+",to_stage="mix"} (\d+)', text)
+        eventually(lambda: bounds() == [str(48 * 64)] * 48)
 
     def test_the_page_shows_a_failure_and_outlives_its_agent(self):
         browser, page, shows = self.open_browser()

@@ -8,7 +8,7 @@ namespace {
 struct Recent : testing::Test {
   void append(Round count, Time now) {
     recent.add({end, format, format.make(end, std::vector<std::byte>(count * format.frame_bytes()), end)});
-    recent.shed(committed, now);
+    recent.shed(committed, kForever, now);
     end += count;
   }
   // How many sound records it gives for these rounds.

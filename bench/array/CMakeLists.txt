@@ -1,0 +1,2 @@
+add_executable(array_bench EXCLUDE_FROM_ALL count.cpp)
+target_link_libraries(array_bench PRIVATE tidelock_simulator tidelock_linux)
