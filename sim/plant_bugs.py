@@ -62,9 +62,9 @@ BUGS = {
     "forget that nodes run ahead of their input": (
         "coordinator/logs/catch_up.cpp", "from_input[graph.log(log).node]", "std::ranges::min(from_input)"),
     "credit off by one": (
-        "link/ring.hpp", "return read() + place_.slots;", "return read() + place_.slots + 1;"),
+        "link/ring.hpp", "return read() + place_.bound();", "return read() + place_.bound() + 1;"),
     "credit on arrival, not on reading": (
-        "link/trunk.cpp", "read = end.ring.read();", "read = end.ring.written();"),
+        "link/trunk.cpp", "end.told = end.ring.read();", "end.told = end.ring.written();"),
     "trim too early": (
         "coordinator/checkpoints/trimmer.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
     "rewind to a cut whose output is unsaved": (
@@ -73,8 +73,16 @@ BUGS = {
         "coordinator/checkpoints/cut_keeper.cpp", "&Copy::durable, enough_)", "&Copy::durable, 1)"),
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
-    "take frames from an old generation": (
-        "link/relay.cpp", "hello.generation == job.generation", "true"),
+    "take a cell that was replaced for its successor": (
+        "link/relay.cpp", " && hello.from_cell == job.cells.at(hello.from)", ""),
+    "serve frames that the history has lost": (
+        "link/trunk.hpp", "ring.place().history));", "ring.place().history + 16));"),
+    "send a restarted reader more than its bound": (
+        "link/trunk.cpp", "end.credit = entry.round;", "end.credit = std::max(entry.round, ring.read());"),
+    "keep a cell whose nodes have changed": (
+        "coordinator/nodes/survivors.cpp", "placement[node] != plan.placement[node]", "false"),
+    "forget that a cell broke as it was kept": (
+        "agent/cell/runner.cpp", "!data_path_ || broken_ >= began_", "!data_path_"),
 }
 
 # These can show only on crowded machines, so only such runs are tried.

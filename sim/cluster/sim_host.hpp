@@ -21,6 +21,7 @@ class SimHost final : public Host {
                                           const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
   void start_relay(RelayJob job) override;
+  std::uint64_t history_budget_bytes() override { return workload_.history_budget_bytes; }
 
  private:
   void require_memory() const;

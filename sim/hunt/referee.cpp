@@ -13,9 +13,11 @@ Referee::Referee(SimCluster& cluster, const Scenario& scenario)
       frames_(scenario.graph.log_count(), Buffers(scenario.options.rounds)),
       confirmed_(frames_.size()),
       shown_(frames_.size()),
-      reference_(scenario.graph, cluster.workload().catalog, [this](LogId feed, Round round, std::span<std::byte> to) {
-        std::ranges::copy(frames_[feed][round].view(), to.begin());
-      }) {
+      reference_(scenario.graph, cluster.workload().catalog,
+                 [this](LogId feed, Round round, std::span<std::byte> to) {
+                   std::ranges::copy(frames_[feed][round].view(), to.begin());
+                 }),
+      executions_(scenario.graph.nodes.size()) {
   cluster.workload().on_turn = std::bind_front(&Referee::check_links, this);
   cluster.workload().on_input = [this](NodeId node, Round round, ByteView frame) {
     const std::vector<LogSpec>& feeds = scenario_.graph.feeds;
@@ -73,21 +75,36 @@ void Referee::run_reference() {
   }
 }
 
-// From the rounds that the two ends have really run, whatever any ring's counters say.
+void Referee::note_generation() {
+  const Plan& plan = cluster_.plan();
+  for (NodeId node = 0; node < executions_.size(); ++node) {
+    const Execution fresh{shape_.round_at(node, plan.cuts[shape_.part[node]])};
+    executions_[node].try_emplace(plan.cell_of(plan.placement[node]), fresh).first->second.last = plan.generation;
+  }
+}
+
+// From the rounds that the two ends have really run, whatever any ring's counters say. A node may rely on each cell of
+// its neighbour with which it has shared a generation, and on no other.
 void Referee::check_links(NodeId node, const Assignment& assignment, Round round) {
-  rounds_[{assignment.generation, node}] = round;
+  Execution& own = executions_[node].at(assignment.generation);
+  own.round = round;
   if (!assignment.ports.empty() && assignment.ports[0].ring.borrows) ++borrowing_turns_;
-  const auto round_of = [&](NodeId end) {
-    const auto found = rounds_.find({assignment.generation, end});
-    return found == rounds_.end() ? shape_.round_at(end, assignment.cut) : found->second;
-  };
-  const NodeSpec& spec = scenario_.graph.nodes[node];
-  for (const auto* ids : {&spec.links, &spec.inputs}) {
-    for (const LinkId id : *ids) {
-      const LinkSpec& link = scenario_.graph.links[id];
-      const auto held = static_cast<std::int64_t>(round_of(link.from) + link.delay - round_of(link.to));
-      check(held >= 0 && held <= link.bound, "bound", "link {} holds {} frames of {}", id, held, link.bound);
+  const auto round_of = [&](NodeId neighbour) {
+    Round furthest = 0;
+    for (const auto& [cell, execution] : executions_[neighbour]) {
+      if (cell <= own.last && execution.last >= assignment.generation) furthest = std::max(furthest, execution.round);
     }
+    return furthest;
+  };
+  const Graph& graph = scenario_.graph;
+  for (const LinkId id : graph.nodes[node].links) {
+    const LinkSpec& link = graph.links[id];
+    check(round + link.delay <= round_of(link.to) + link.bound, "bound", "link {} holds over {} frames", id,
+          link.bound);
+  }
+  for (const LinkId id : graph.nodes[node].inputs) {
+    const LinkSpec& link = graph.links[id];
+    check(round <= round_of(link.from) + link.delay, "bound", "link {} gave a frame that was never written", id);
   }
 }
 

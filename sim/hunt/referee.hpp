@@ -16,6 +16,7 @@ class Referee {
   // The system has told `who` that the round is durable, and has these bytes.
   void confirm(LogId log, Round round, ByteView frame, const char* who);
   void confirm_status(const Status& status);
+  void note_generation();
 
   Round confirmed(LogId log) const { return confirmed_[log]; }                       // One past the last such round.
   Round saved_end_of_tail(LogId log) const;                                          // By the drives.
@@ -44,7 +45,12 @@ class Referee {
   std::vector<Round> confirmed_;
   std::vector<Round> shown_;  // By status.
   ReferenceRun reference_;
-  std::map<std::pair<Generation, NodeId>, Round> rounds_;
+  // One node in one cell.
+  struct Execution {
+    Round round = 0;
+    Generation last = 0;  // That it went on into.
+  };
+  std::vector<std::map<Generation, Execution>> executions_;  // By node, and by cell.
   std::uint64_t borrowing_turns_ = 0;
 };
 

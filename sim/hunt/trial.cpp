@@ -29,6 +29,8 @@ class Trial {
     if (with_sources) Antennas::add_sources(scenario_, world_.random());
     antennas_.emplace(cluster_, scenario_, tally_);
     spdlog::info("{}", scenario_.describe());
+    cluster_.workload().history_budget_bytes =
+        std::array<std::uint64_t, 4>{0, kKiB, 32 * kKiB, 2 * kMiB}[world_.random().below(4)];
     add_machines();
     referee_.emplace(cluster_, scenario_);
     judge_.emplace(cluster_, scenario_, *referee_, tally_);
@@ -77,6 +79,10 @@ class Trial {
 
   void on_new_plan(const Plan& before) {
     narrate(cluster_.map(), before, plan());
+    if (plan().generation != before.generation) {
+      referee_->note_generation();
+      tally_["generations that kept some cells"] += plan().has_kept_cells() ? 1 : 0;
+    }
     if (nemesis_) nemesis_->on_new_plan();
     clients_->on_new_plan();
     judge_->judge_plan(before);

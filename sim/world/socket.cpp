@@ -56,6 +56,8 @@ void Socket::close(const char* reason) {
 }
 
 void Socket::lose_some_of_inbox() {
+  // What still arrives had reached the kernel, so the sender may now write over its own bytes.
+  for (Packet& packet : inbox_) packet.message.body = Buffer::copy_of(packet.message.body.view());
   if (world_.random().chance(0.5)) return;
   for (auto lost = world_.random().between(0, inbox_.size()); lost > 0; --lost) {
     inbox_bytes_ -= inbox_.back().size();

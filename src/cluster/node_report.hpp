@@ -26,8 +26,9 @@ struct NodeReport {
       0;  // One after another with no progress, once there are so many that its restarts are delayed.
   Steering steering = Steering::starting;
   std::optional<Hangs> hangs;
+  bool kept = false;  // Its cell began before that generation.
   TL_FIELDS(node, pid, processes, generation, round, ticks, stalled_ticks, rate, capacity, hold, held_by, frozen,
-            deaths, steering, hangs)
+            deaths, steering, hangs, kept)
 };
 
 // From the writers' machine, which counts a frame until the credit for it has come back.

@@ -26,6 +26,16 @@ void Plan::fill_in() {
   trimmed_under = 0;
 }
 
+bool Plan::has_kept_cells() const {
+  return std::ranges::any_of(cells, [&](Generation cell) { return cell != 0 && (halted || cell != generation); });
+}
+
+void Plan::end_cell(MachineId id) {
+  cells.resize(machines.size(), halted ? 0 : generation);
+  cells.at(id) = 0;
+  halted = true;
+}
+
 Plan Plan::tombstone(std::uint64_t order) const {
   Plan rest{{run, RunState::deleted, machines}, name, version, graph};
   rest.fenced_at = fenced_at;

@@ -101,7 +101,7 @@ struct Plan : Directory {
   std::int64_t origin_unix_ns = 0;  // When round 0 was due; 0 until the next generation sets it.
   Generation generation = 0;
   bool halted = true;                        // The generation has lost a node, and the next has not been chosen.
-  std::vector<Round> cuts;                   // By part of the graph: where the generation starts.
+  std::vector<Round> cuts;                   // By part of the graph: where its new cells start.
   std::vector<std::vector<Round>> retained;  // By part: older checkpoints, kept since their input has been trimmed.
   std::vector<MachineId> placement;          // By node.
   std::vector<MachineId> home;               // By node: where it runs when all is well.
@@ -136,12 +136,13 @@ struct Plan : Directory {
   std::map<LogId, std::string> source_notes;  // What the source at a feed's head last left for its successors.
   std::vector<std::uint16_t> patience_ms;     // By machine, in this generation; see patience_with().
   std::map<NodeId, Sequence> moved_in;        // Of the plan that last gave it another machine, if any has.
+  std::vector<Generation> cells;              // By machine; see cell_of().
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes, patience_ms, moved_in)
+            source_notes, patience_ms, moved_in, cells)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -181,6 +182,15 @@ struct Plan : Directory {
     ++orders;
     for (LogLayout& log : logs) log.owed_end = 0;
   }
+  // A machine's nodes are its cell, and start and stop together. It is named by the generation in which it began, and
+  // lives on through those that do not concern it. 0 once it is over.
+  Generation cell_of(MachineId id) const { return id < cells.size() ? cells[id] : halted ? 0 : generation; }
+  bool has_kept_cells() const;
+  // Otherwise all go back together: a barrier counts every node, and the rest have no reader who waits for each round.
+  bool confines_failures() const { return !ended() && !options.rerun && options.clock.pacing != Pacing::barrier; }
+  // Both ask for a new generation. The first ends one cell, and the second all.
+  void end_cell(MachineId id);
+  void halt() { halted = true, cells.clear(); }
   // Ends the graph. Input cannot be had again, so feeds that are being logged go on.
   void fail(std::string reason);
   // Neither ever lowers a count.

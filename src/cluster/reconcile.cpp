@@ -60,7 +60,7 @@ void absorb_orders(Plan& plan, const Plan& other, bool has_same_input) {
   const Sequence ended_under = (other.orders > plan.orders ? other : plan).submitted_at;
   if (other.orders > plan.orders) {
     std::tie(plan.state, plan.orders, plan.failure) = std::tie(other.state, other.orders, other.failure);
-    plan.halted = true;
+    plan.halt();
   }
   // Apart from the state, since a stop that was given to a restored etcd carries the options of long ago.
   if (other.submitted_at > plan.submitted_at) {
@@ -68,7 +68,7 @@ void absorb_orders(Plan& plan, const Plan& other, bool has_same_input) {
         std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
     plan.kept_schedule = other.kept_schedule;
     plan.submitted_in = std::max(plan.submitted_in, other.submitted_in);
-    plan.halted = true;
+    plan.halt();
   }
   absorb_retention(plan, other, has_same_input);
   if (plan.state == RunState::done && ended_under < plan.submitted_at) plan.state = RunState::stopped;
@@ -103,7 +103,7 @@ void absorb_counts(Plan& plan, const Plan& other) {
   plan.is_confirmed |= other.is_confirmed;
   if (other.generation > plan.generation) {
     std::tie(plan.generation, plan.cuts) = std::tie(other.generation, other.cuts);
-    plan.halted = true;
+    plan.halt();
   }
   plan.processes.resize(std::max(plan.processes.size(), other.processes.size()));
   for (NodeId node = 0; node < other.processes.size(); ++node)
@@ -226,7 +226,7 @@ void fence(Plan& plan, Sequence at) {
   if (!plan.unproven) plan.served = plan.stamp();
   plan.unproven = plan.state != RunState::deleted;
   plan.fenced_at = at;
-  plan.halted = true;
+  plan.halt();
   for (LogLayout& log : plan.logs) {
     fence(log.tail);
     log.returned.reset();  // The disk will offer them again.

@@ -25,7 +25,7 @@ struct ScheduleReport {
 
 // A machine's share of one run, once it has looked at what its disk holds of it.
 struct RunReport {
-  Generation started = 0;        // The last for which it had all the snapshots.
+  Generation started = 0;        // The last that its cell began in, or went on into.
   Generation broken = 0;         // The last in which it lost a node.
   std::string shortage;          // What it could not get for its nodes, such as memory or descriptors.
   std::string failure;           // Why the run cannot go on.
@@ -54,9 +54,12 @@ struct RunReport {
   std::vector<SourceReport> sources;
   std::uint64_t counts_kept = 0;         // The serial of the last ShownCounts that its disk has.
   std::map<LogId, ShownEnd> shown_ends;  // From those, of epochs whose ends are in doubt.
+  std::vector<Round> history_from;       // By part, if it has a cell: the earliest cut that others could start from.
+  std::uint64_t history_bytes = 0;
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
-            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends)
+            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
+            history_from, history_bytes)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

@@ -271,8 +271,8 @@ std::string to_json(const Status& status) {
             {"rerun", rerun_of(status)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
-  for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost] :
-       status.machines) {
+  for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost,
+                    history_bytes] : status.machines) {
     if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},
@@ -280,6 +280,7 @@ std::string to_json(const Status& status) {
                                 {"address", machine.address},
                                 {"rack", machine.rack},
                                 {"free_bytes", free_bytes},
+                                {"history_bytes", history_bytes},
                                 {"drained", standing == Standing::drained},
                                 {"needed_for", needed_for},
                                 {"page", page},

@@ -17,7 +17,9 @@ struct MachineStatus {
   std::optional<Straggler> straggler;
   bool is_released = false;           // It will take no work again, so an empty `needed_for` can be acted on.
   bool may_have_lost_rounds = false;  // Of the log that it is needed for.
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, may_have_lost_rounds)
+  std::uint64_t history_bytes = 0;    // Of its links, in all runs.
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, may_have_lost_rounds,
+            history_bytes)
 };
 
 struct NodeStatus {

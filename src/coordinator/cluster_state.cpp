@@ -15,8 +15,10 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   entry.standing = map.standing(id);
   entry.is_released = map.is_released(id);
   const Report* report = detector.last_words(name);
-  if (report != nullptr)
+  if (report != nullptr) {
     std::tie(entry.pid, entry.free_bytes, entry.page) = std::tie(report->pid, report->free_bytes, report->page);
+    for (const auto& [run, share] : report->runs) entry.history_bytes += share.history_bytes;
+  }
   if (!entry.machine.up && entry.standing == Standing::in_service) problem(fmt::format("machine {} is down", name));
   if (entry.machine.up && map.is_released(id) && detector.workers() < 2)
     problem(fmt::format("fewer than two machines take work; `tidelock drain {0} --undo` lets {0} help", name));

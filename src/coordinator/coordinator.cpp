@@ -183,10 +183,9 @@ void Coordinator::step() {
 void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
   if (holds_trims_ && !holds_trims_()) holds_trims_ = nullptr;
   for (auto& [id, plan] : next.runs) {
-    const auto runs_nodes = [&plan = plan](MachineId machine) {
-      return std::ranges::count(plan.placement, machine) > 0;
-    };
-    plan.halted |= plan.computes() && std::ranges::any_of(lost, runs_nodes);
+    for (const MachineId machine : lost) {
+      if (plan.computes() && std::ranges::count(plan.placement, machine) > 0) plan.end_cell(machine);
+    }
   }
   RoomClaims claims;
   for (const auto& [id, run] : state_.runs) add_claims(claims, run.claims());

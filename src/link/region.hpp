@@ -1,5 +1,5 @@
-// The memory that one machine's nodes, agent and relay share for one generation: a header, a bell for each of them,
-// and the rings. Nothing in it is ever reused. A rewind makes a new region, so a process that was frozen through one
+// The memory that one machine's nodes, agent and relay share as one cell: a header, a bell for each of them,
+// and the rings. Nothing in it is ever reused. A restart makes a new region, so a process that was frozen through one
 // can only scribble on memory that nobody reads any more.
 #pragma once
 

@@ -1,5 +1,7 @@
 #include "link/relay.hpp"
 
+#include <set>
+
 #include "core/wire.hpp"
 #include "link/barrier.hpp"
 
@@ -20,6 +22,11 @@ Trunk::Timing timing_for(const RelayJob& job, MachineId peer) {
           watches ? job.watch_period : kUnwatchedSilence, (1.0 + (job.self + peer) % kShares) / kShares};
 }
 
+// The later cell does, since the other is ready for it.
+bool dials(const RelayJob& job, MachineId peer) {
+  return job.generation == job.cells.at(peer) ? job.self < peer : job.generation > job.cells.at(peer);
+}
+
 }  // namespace
 
 Relay::Relay(Loop& loop, Network& network)
@@ -33,23 +40,30 @@ Relay::Relay(Loop& loop, Network& network)
 Relay::~Relay() { network_.serve(Lane::frames, nullptr); }
 
 void Relay::start(RelayJob job) {
-  runs_.erase(job.run);
+  if (runs_.contains(job.run) && runs_.at(job.run).job.region != job.region) runs_.erase(job.run);
   if (!job.region) return;
   Work& work = runs_[job.run];
+  std::erase_if(work.trunks, [&](const auto& trunk) {
+    return !job.cells.contains(trunk.first) || job.cells.at(trunk.first) != work.job.cells.at(trunk.first);
+  });
   work.job = std::move(job);
+  std::set<MachineId> fresh;
   for (const auto& [peer, machine] : work.job.peers) {
-    TrunkGauge* gauge = work.job.gauges ? &work.job.gauges->at(peer) : nullptr;
+    if (work.trunks.contains(peer)) continue;
+    fresh.insert(peer);
+    TrunkGauge* gauge = work.job.gauges.contains(peer) ? work.job.gauges.at(peer).get() : nullptr;
     Trunk& trunk = work.trunks.try_emplace(peer, loop_, work.job.region, gauge).first->second;
     trunk.on_announcement = [&work] { flush(work); };
     trunk.on_gathering = [this] { beat_soon(); };
   }
-  for (const Crossing& crossing : work.job.crossings) work.trunks.at(crossing.peer).add(crossing);
+  for (const Crossing& crossing : work.job.crossings) {
+    if (fresh.contains(crossing.peer)) work.trunks.at(crossing.peer).add(crossing);
+  }
   for (auto& [peer, trunk] : work.trunks) trunk.set_timing(timing_for(work.job, peer));
   keep_connected();
   flush(work);
 }
 
-// Of two machines, the one with the lower number dials.
 void Relay::keep_connected() {
   const Time now = loop_.now();
   bool settled = true;
@@ -57,10 +71,11 @@ void Relay::keep_connected() {
     const RelayJob& job = work.job;
     for (auto& [peer, trunk] : work.trunks) {
       const bool is_silent = trunk.connected() && now - trunk.heard_at() > kPatience * (1 << trunk.silences);
-      if (job.self < peer && (!trunk.connected() || is_silent)) {
+      if (dials(job, peer) && (!trunk.connected() || is_silent)) {
         if (is_silent) trunk.silences = std::min(trunk.silences + 1, kMostDoublings);
         ConnectionPtr connection = network_.dial(job.peers.at(peer).address, Lane::frames);
-        send(*connection, TrunkHello{run, job.generation, job.self, job.peers.at(peer).incarnation, job.era});
+        send(*connection,
+             TrunkHello{run, job.generation, job.self, job.peers.at(peer).incarnation, job.era, job.cells.at(peer)});
         trunk.attach(std::move(connection));
       }
       settled &= trunk.answered();
@@ -76,8 +91,9 @@ void Relay::greet(Caller& caller, const Message& message) {
   callers_.close(caller);
   if (!runs_.contains(hello.run)) return;
   auto& [job, trunks] = runs_.at(hello.run);
-  const bool current = hello.era == job.era && hello.generation == job.generation && hello.to == job.incarnation;
-  if (current && connection->may_write() && trunks.contains(hello.from)) {
+  const bool current = hello.era == job.era && hello.to_cell == job.generation && hello.to == job.incarnation;
+  const bool is_expected = trunks.contains(hello.from) && hello.from_cell == job.cells.at(hello.from);
+  if (current && is_expected && connection->may_write()) {
     trunks.at(hello.from).attach(std::move(connection));
   }
 }

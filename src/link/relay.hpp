@@ -7,15 +7,16 @@
 
 namespace tidelock {
 
-// Opens a trunk. Each generation makes its own connections, so a frame from an old one has no way in.
+// Opens a trunk between two cells. One that has been replaced has no way in, since its credits would mislead.
 struct TrunkHello {
   static constexpr std::uint8_t kType = 1;
   RunId run = 0;
-  Generation generation = 0;
+  Generation from_cell = 0;
   MachineId from = 0;
   Incarnation to = 0;  // A copy of the cluster would have the same runs, and number its machines alike.
   std::uint64_t era = 0;
-  TL_FIELDS(run, generation, from, to, era)
+  Generation to_cell = 0;
+  TL_FIELDS(run, from_cell, from, to, era, to_cell)
 };
 
 class Relay {
@@ -23,7 +24,7 @@ class Relay {
   Relay(Loop& loop, Network& network);
   ~Relay();
 
-  // In place of any job of the same run.
+  // In place of any job of the same run. Trunks between the same cells as before stay as they are.
   void start(RelayJob job);
   void on_bell();
 

@@ -1,8 +1,9 @@
 // An elastic buffer: frames in shared memory between one writer and one reader.
 //
 // Frames are numbered by the round in which they are read. The reader's count is the writer's credit, and a ring has
-// exactly `bound` slots, so there is nowhere for a frame beyond the bound to go. A link between machines is a ring on
-// each side, and the sending side frees a slot only when the far reader has read it.
+// room for `bound` frames beyond it. A link between machines is a ring on each side, and the sending side frees a slot
+// only when the far reader has read it. That side has more slots than room, so it also has the latest frames that have
+// been read: its history, for a reader that starts again. Nothing trims that, and nobody waits for it.
 // Frames lie one after another with no gaps, here and on the wire.
 #pragma once
 
@@ -37,9 +38,11 @@ struct RingPlace {
   Reasons frames_reason = kAnything;
   std::uint32_t branch_bells = 0;  // If it is a branch's outlet, how many bells before its writer's may wait for room.
   bool borrows = false;            // It keeps its frames in a loan when it can.
+  std::uint32_t history = 0;       // How many of the slots are beyond the bound.
   TL_FIELDS(counters_offset, slots_offset, slots, frame_bytes, writer, reader, room_reason, frames_reason, branch_bells,
-            borrows)
+            borrows, history)
 
+  std::uint32_t bound() const { return slots - history; }
   std::size_t bytes() const { return std::size_t{slots} * frame_bytes; }
 };
 
@@ -68,7 +71,7 @@ class Ring {
 
   Round written() const { return counters_->writer.count.load(); }
   Round read() const { return counters_->reader.count.load(); }
-  Round room_end() const { return read() + place_.slots; }  // Frames below this may be written.
+  Round room_end() const { return read() + place_.bound(); }  // Frames below this may be written.
   std::uint32_t peak() const { return counters_->writer.peak.load(std::memory_order_relaxed); }
   // As a bystander sees it, who may be held up between the two counters.
   std::uint32_t occupancy() const {
@@ -82,8 +85,8 @@ class Ring {
   void start_at(Round frame) { counters_->reader.count = counters_->writer.count = frame; }
 
   void publish_written(Round end, Beacon beacon = {}) {
-    const Round held = end - read();
-    TL_ASSERT(held <= place_.slots);
+    const Round held = end - std::min(end, read());  // The reader is ahead of a writer that has started again.
+    TL_ASSERT(held <= place_.bound());
     if (held > peak()) counters_->writer.peak.store(static_cast<std::uint32_t>(held), std::memory_order_relaxed);
     counters_->writer.beacon.store(beacon.pack(), std::memory_order_relaxed);
     counters_->writer.count = end;

@@ -18,17 +18,22 @@ constexpr Duration kTimerSlack = 2500us;
 void Trunk::add(const Crossing& crossing) {
   TL_ASSERT(ends_.empty() || ends_.back().link < crossing.link);
   const Round most_held = std::max(1U, crossing.lead / (crossing.ring.frame_bytes < kThickFrameBytes ? 4 : 64));
-  ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), most_held});
+  ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), most_held, crossing.first});
+  Ring& ring = ends_.back().ring;
+  crossing.outbound() ? ring.wake_reader_at(0) : ring.wake_writer_at(0);  // An earlier trunk may have been gathering.
   if (crossing.outbound()) round_bytes_ += crossing.ring.frame_bytes;
   gathers_ |= most_held > 1;
 }
 
 void Trunk::set_timing(const Timing& timing) {
-  timing_ = timing;
+  const bool is_news = std::exchange(timing_, timing).longest_silence != timing.longest_silence;
   double hold_s = to_seconds(timing.longest_hold);
   for (const End& end : ends_) hold_s = std::min(hold_s, static_cast<double>(end.most_held) / timing.rounds_per_s);
   timing_.longest_hold = from_seconds(hold_s);
   if (timing_.longest_hold < kKeepAlivePeriod) timing_.first_share = 1;
+  if (!is_news || !connection_) return;
+  entries_.push_back({kSilence, static_cast<std::uint32_t>(timing_.longest_silence / 1ms)});
+  flush(true);
 }
 
 void Trunk::attach(ConnectionPtr connection) {
@@ -39,7 +44,11 @@ void Trunk::attach(ConnectionPtr connection) {
   heard_at_ = loop_.now();
   answered_ = false;
   announcement_sent_ = 0;
-  for (End& end : ends_) end.told = 0;
+  for (End& end : ends_) {
+    end.told = 0;
+    end.credit.reset();
+    if (!end.outbound) queue_credit(end);
+  }
   entries_.push_back({kSilence, static_cast<std::uint32_t>(timing_.longest_silence / 1ms)});
   flush(true);
 }
@@ -48,10 +57,7 @@ void Trunk::flush(bool always) {
   if (!connection_) return;
   if (announcement_sent_ != announced_) entries_.push_back({kAnnouncement, 0, announcement_sent_ = announced_, 0});
   for (End& end : ends_) {
-    if (end.outbound) continue;
-    if (const Round read = end.ring.read(); std::exchange(end.told, read) != read) {
-      entries_.push_back({end.link, 0, read, end.ring.reader_beacon().pack()});
-    }
+    if (!end.outbound && end.ring.read() != end.told) queue_credit(end);
   }
   for (End& end : ends_) {
     if (end.outbound) queue_frames(end);
@@ -93,12 +99,16 @@ void Trunk::set_gathering(Gathering gathering) {
   if (gathering != Gathering::no) on_gathering();
 }
 
-// The slots are sent without a copy. One can be overwritten while it waits only if it is a repeat of a frame that has
-// been read, and the receiver skips those.
+void Trunk::queue_credit(End& end) {
+  end.told = end.ring.read();
+  const auto more = static_cast<std::uint32_t>(end.ring.written() - end.told);
+  entries_.push_back({end.link, more, end.told, end.ring.reader_beacon().pack()});
+}
+
+// The slots are sent without a copy. None is overwritten while it waits, since only this connection brings credit.
 void Trunk::queue_frames(End& end) {
   const std::size_t frame_bytes = end.ring.place().frame_bytes;
-  end.told = std::max(end.told, end.ring.read());
-  for (const Round written = end.ring.written(); end.told < written;) {
+  for (const Round written = end.count(); end.told < written;) {
     const Round most = std::max<Round>(1, (kBatchBytes - body_bytes_) / frame_bytes);
     const ByteView slots = end.ring.run(end.told, std::min(written, end.told + most));
     const auto count = static_cast<std::uint32_t>(slots.size() / frame_bytes);
@@ -124,6 +134,7 @@ void Trunk::receive(const Message& message) {
   heard_at_ = loop_.now();
   answered_ = true;
   ByteView body = message.body.view();
+  bool may_send = false;
   for (std::size_t offset = 0; offset < message.head.size(); offset += sizeof(Entry)) {
     Entry entry;
     std::memcpy(static_cast<void*>(&entry), message.head.data() + offset, sizeof entry);
@@ -144,9 +155,7 @@ void Trunk::receive(const Message& message) {
     well_formed(end != ends_.end() && end->link == entry.link, "a link that does not lead here");
     Ring& ring = end->ring;
     if (end->outbound) {
-      well_formed(entry.round <= ring.written(), "credit for frames that were never sent");
-      ring.publish_read(std::max(entry.round, ring.read()), Beacon::unpack(entry.beacon));
-      ring.notify_writer();
+      may_send |= take_credit(*end, entry);
     } else {
       const std::size_t bytes = std::size_t{entry.count} * ring.place().frame_bytes;
       well_formed(bytes <= body.size(), "frames that are not there");
@@ -154,6 +163,25 @@ void Trunk::receive(const Message& message) {
       body = body.subspan(bytes);
     }
   }
+  if (may_send) flush();
+}
+
+bool Trunk::take_credit(End& end, const Entry& entry) {
+  Ring& ring = end.ring;
+  const bool was_awaited = !end.credit || ring.written() > *end.credit + ring.place().bound();
+  if (!end.credit) {
+    well_formed(entry.round < kForever && entry.count <= ring.place().bound(), "an absurd credit");
+    if (entry.round + entry.count < history_start(ring, end.first)) {
+      if (gauge_ != nullptr) gauge_->lacks_history = true;
+      return false;
+    }
+    end.told = entry.round + entry.count;
+  }
+  well_formed(entry.round <= end.told, "credit for frames that were never sent");
+  end.credit = entry.round;
+  ring.publish_read(std::max(entry.round, ring.read()), Beacon::unpack(entry.beacon));
+  ring.notify_writer();
+  return was_awaited;
 }
 
 void Trunk::take_stamps(const Entry& entry) {

@@ -1,7 +1,8 @@
-// All the links between this machine and one other, over one connection.
+// All the links between this cell and one other, over one connection.
 //
 // Frames go one way and credits the other, and nobody waits for an answer. A frame stays in the sender's ring until it
-// has been read at the far end, so a new connection just starts again from the last credit.
+// has been read at the far end, and then in its history. On each connection the reader says which frame it needs next,
+// so either cell may have started from a cut that the other has long passed.
 //
 // A message costs as much as tens of kilobytes, so after sending one the trunk gathers: it holds back what follows
 // until there is enough for another. It never holds more than a quarter of a link's lead, so every cycle of waits keeps
@@ -14,6 +15,12 @@
 #include "link/round_trip.hpp"
 
 namespace tidelock {
+
+// The first frame that a ring which began at `first` is sure to keep until it is next given credit.
+inline Round history_start(const Ring& ring, Round first) {
+  const Round read = ring.read();
+  return std::max(first, read - std::min<Round>(read, ring.place().history));
+}
 
 class Trunk {
  public:
@@ -52,7 +59,8 @@ class Trunk {
   Task on_announcement;
 
  private:
-  // For frames, `count` of them from `round` follow in the body. For a credit, `round` is the reader's.
+  // For frames, `count` of them from `round` follow in the body. For a credit, `round` is the reader's, and it has
+  // `count` more.
   struct Entry {
     LinkId link = 0;
     std::uint32_t count = 0;
@@ -64,10 +72,15 @@ class Trunk {
     Ring ring;
     bool outbound = false;
     Round most_held = 1;
-    Round told = 0;    // The frames or the credit sent so far on this connection.
-    Round enough = 0;  // The count at which to send more.
+    Round first = 0;
+    Round told = 0;               // The frames or the credit that the other side has.
+    Round enough = 0;             // The count at which to send more.
+    std::optional<Round> credit;  // The far reader's round, once it has spoken on this connection.
 
-    Round count() const { return outbound ? ring.written() : ring.read(); }
+    Round count() const {
+      if (!outbound) return ring.read();
+      return credit ? std::min(ring.written(), *credit + ring.place().bound()) : 0;
+    }
   };
   enum class Gathering : std::uint8_t {
     no,
@@ -76,7 +89,9 @@ class Trunk {
   };
 
   void set_gathering(Gathering gathering);
+  void queue_credit(End& end);
   void queue_frames(End& end);
+  bool take_credit(End& end, const Entry& entry);  // Whether frames were waiting for it.
   void send_queued();
   void receive(const Message& message);
   void take_stamps(const Entry& entry);

@@ -16,8 +16,9 @@ inline constexpr Duration kUnwatchedSilence = 1s;
 struct TrunkGauge {
   std::uint32_t least_bound = UINT32_MAX;  // Among its links.
   std::atomic<Duration> round_trip{};
-  std::atomic<Time> heard_at = kNever;  // Until the peer has started this generation, it owes nothing.
+  std::atomic<Time> heard_at = kNever;                       // Until the peer's cell has started, it owes nothing.
   std::atomic<Duration> longest_silence = kKeepAlivePeriod;  // As the peer has promised.
+  std::atomic<bool> lacks_history = false;                   // The peer has asked for frames that are gone.
 
   TrunkLag read(MachineId peer, double rounds_per_s, Time now) const {
     const Duration silence = now - std::min(now, heard_at.load());

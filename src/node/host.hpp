@@ -72,6 +72,8 @@ class Host {
                                                   const std::shared_ptr<SharedMemory>& control) = 0;
   virtual std::unique_ptr<SourceProcess> start_source(const SourceJob& job) = 0;
   virtual void start_relay(RelayJob job) = 0;
+  // What the histories of one run's links may take, for all the agents of this computer together.
+  virtual std::uint64_t history_budget_bytes() = 0;
 
   Task on_agent_bell;
 };

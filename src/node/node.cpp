@@ -65,7 +65,7 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   if (!blank) restore(snapshot);
   gauges_.clear();
   const auto add_gauge = [&](Gauge::End side, const RingEnd& end) {
-    gauges_.emplace_back(side, end.ring.slots, resting_frames(end.delay, end.ring.slots, assignment_.clock.rate));
+    gauges_.emplace_back(side, end.ring.bound(), resting_frames(end.delay, end.ring.bound(), assignment_.clock.rate));
   };
   for (const RingEnd& end : assignment_.inputs) add_gauge(Gauge::End::reader, end);
   for (const RingEnd& end : assignment_.ports) add_gauge(Gauge::End::writer, end);
@@ -117,8 +117,8 @@ ClockSite Node::site() const {
   ClockSite site{kMostSlack, kForever, assignment_.nodes_per_core};
   for (const auto* ends : {&assignment_.inputs, &assignment_.ports}) {
     for (const RingEnd& end : *ends) {
-      site.slack = std::min(site.slack, end.ring.slots / 2.0);
-      if (end.is_link) site.least_lead = std::min<Round>({site.least_lead, end.delay, end.ring.slots - end.delay});
+      site.slack = std::min(site.slack, end.ring.bound() / 2.0);
+      if (end.is_link) site.least_lead = std::min<Round>({site.least_lead, end.delay, end.ring.bound() - end.delay});
     }
   }
   return site;

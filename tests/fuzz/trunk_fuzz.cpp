@@ -59,7 +59,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     }
     trunk.flush();
     TL_ASSERT(in.written() >= before[0] && out.read() >= before[1]);
-    for (const Ring& ring : {in, out}) TL_ASSERT(ring.read() <= ring.written() && ring.occupancy() <= kBound);
+    TL_ASSERT(in.read() <= in.written() && in.occupancy() <= kBound && out.occupancy() <= kBound);
   }
   return 0;
 }

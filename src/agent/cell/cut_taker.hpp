@@ -9,7 +9,7 @@ namespace tidelock {
 
 class CutTaker {
  public:
-  // `generation` is its owner's: the last that began here.
+  // `generation` is its owner's: the last in which a cell began here.
   CutTaker(const CutShape& shape, Supervisor& supervisor, CheckpointStore& checkpoints, const Generation& generation)
       : shape_(shape), supervisor_(supervisor), checkpoints_(checkpoints), generation_(generation) {}
 

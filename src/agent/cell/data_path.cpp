@@ -1,5 +1,7 @@
 #include "agent/cell/data_path.hpp"
 
+#include "link/trunk.hpp"
+
 namespace tidelock {
 namespace {
 constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for all of a machine's outputs together.
@@ -25,13 +27,44 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
     }
   }
   wiring_.relay.region = region_;
-  auto& gauges = *(wiring_.relay.gauges = std::make_shared<std::map<MachineId, TrunkGauge>>());
-  for (const auto& [peer, machine] : wiring_.relay.peers) gauges.try_emplace(peer);
-  for (const Crossing& crossing : wiring_.relay.crossings) {
-    gauges.at(crossing.peer).least_bound = std::min(gauges.at(crossing.peer).least_bound, crossing.ring.slots);
-  }
-  host.start_relay(wiring_.relay);
+  start_relay();
   pump();
+}
+
+void DataPath::start_relay() {
+  RelayJob& job = wiring_.relay;
+  for (const auto& [peer, machine] : job.peers) {
+    if (!job.gauges.contains(peer)) job.gauges[peer] = std::make_shared<TrunkGauge>();
+  }
+  for (const Crossing& crossing : job.crossings) {
+    std::uint32_t& least = job.gauges.at(crossing.peer)->least_bound;
+    least = std::min(least, crossing.ring.bound());
+  }
+  host_.start_relay(job);
+}
+
+void DataPath::find_peers(const Graph& graph, const Plan& plan) {
+  RelayJob& job = wiring_.relay;
+  std::erase_if(job.gauges, [&](const auto& gauge) { return job.cells.at(gauge.first) != plan.cell_of(gauge.first); });
+  wiring_.find_peers(graph, plan);
+  start_relay();
+}
+
+void DataPath::report_history(const Graph& graph, const CutShape& shape, RunReport& report) const {
+  report.history_from.assign(shape.parts, 0);
+  for (const Crossing& crossing : wiring_.relay.crossings) {
+    if (!crossing.outbound()) continue;
+    const NodeId reader = graph.links[crossing.link].to;
+    const Round frame = history_start(Ring(*region_, crossing.ring), crossing.first);
+    Round& cut = report.history_from[shape.part[reader]];
+    if (frame > 0) cut = std::max({cut, Round{1}, frame - std::min(frame, shape.offset[reader])});
+    report.history_bytes += std::uint64_t{crossing.ring.history} * crossing.ring.frame_bytes;
+  }
+}
+
+bool DataPath::lacks_history() const {
+  return std::ranges::any_of(wiring_.relay.gauges,
+                             [](const auto& gauge) { return gauge.second->lacks_history.load(); });
 }
 
 void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
@@ -89,7 +122,7 @@ void DataPath::count_links(LinkReport& report) const {
 
 std::vector<TrunkLag> DataPath::trunk_lags(double rounds_per_s, Time now) const {
   std::vector<TrunkLag> lags;
-  for (const auto& [peer, gauge] : *wiring_.relay.gauges) lags.push_back(gauge.read(peer, rounds_per_s, now));
+  for (const auto& [peer, gauge] : wiring_.relay.gauges) lags.push_back(gauge->read(peer, rounds_per_s, now));
   return lags;
 }
 

@@ -1,4 +1,4 @@
-// One generation on one machine: its region, the relay's job and the pumps. Destroying it tells the nodes to let go.
+// One cell: its region, the relay's job and the pumps. Destroying it tells the nodes to let go.
 #pragma once
 
 #include <list>
@@ -24,6 +24,13 @@ class DataPath {
   ~DataPath();
 
   Generation generation() const { return wiring_.relay.generation; }
+  bool is_in(const Plan& plan) const {
+    return plan.cell_of(wiring_.relay.self) == generation() && plan.fenced_at == wiring_.relay.era;
+  }
+  // Goes on into the plan's generation.
+  void find_peers(const Graph& graph, const Plan& plan);
+  void report_history(const Graph& graph, const CutShape& shape, RunReport& report) const;
+  bool lacks_history() const;  // That a reader is waiting for.
   const RegionPtr& region() const { return region_; }
   const std::map<NodeId, Assignment>& assignments() const { return wiring_.nodes; }
   // Moves frames between the rings and the logs. Call it when the agent's bell rings.
@@ -38,6 +45,7 @@ class DataPath {
   std::map<LogId, Rounds> compared() const;
 
  private:
+  void start_relay();
   void borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
               const Listener& listener);
 

@@ -43,25 +43,23 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       on_news_(std::move(on_news)),
       supervisor_(access.loop, host, graph_, shape_, plan),
       recorder_(stretches),
+      began_(spent),
       started_(spent),
       broken_(spent),
-      cut_taker_(shape_, supervisor_, checkpoints, started_) {
+      cut_taker_(shape_, supervisor_, checkpoints, began_) {
   supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
     is_record_key(snapshot.cut) ? record(snapshot) : cut_taker_.keep(snapshot);
   };
   supervisor_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
   supervisor_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
-  supervisor_.on_broken = [this](Generation generation) {
-    broken_ = std::max(broken_, generation);
-    on_news_();
-  };
+  supervisor_.on_broken = [this](Generation generation) { note_broken(generation); };
 }
 
 void Runner::follow_plan() {
   // The failure has been heeded. Its nodes may yet be asked for output that has been lost.
   if (plan_.failed() && plan_.orders != failed_under_) failed_submission_ = 0, failure_.clear();
   const bool running = plan_.computes();
-  if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
+  if (data_path_ && (!running || !data_path_->is_in(plan_))) end_generation();
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
   if (!running) {
     supervisor_.dismiss();
@@ -69,6 +67,7 @@ void Runner::follow_plan() {
     return;
   }
   if (plan_.halted || started_ == plan_.generation || failed_submission_ == plan_.submission) return;
+  if (plan_.cell_of(access_.self) != plan_.generation) return carry_on();
   if (employed_for_ == plan_.generation && !shortage_.empty()) return;
   try {
     if (employed_for_ != plan_.generation) employ();
@@ -76,6 +75,19 @@ void Runner::follow_plan() {
   } catch (const Failure& failure) {
     fall_short(failure.what());
   }
+}
+
+// The coordinator may have kept a cell that has broken since.
+void Runner::carry_on() {
+  started_ = employed_for_ = plan_.generation;
+  if (!data_path_) began_ = started_;
+  if (!data_path_ || broken_ >= began_) return note_broken(started_);
+  data_path_->find_peers(*graph_, plan_);
+}
+
+void Runner::note_broken(Generation generation) {
+  broken_ = std::max({broken_, generation, generation >= began_ ? started_ : 0});
+  on_news_();
 }
 
 void Runner::end_generation() {
@@ -110,8 +122,9 @@ void Runner::begin_generation() {
                                     [this](LogId log, Round round) {
                                       findings_.add({round, Discrepancy::Kind::output, graph_->log(log).node});
                                     }};
-  data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
-                                          Wiring(*graph_, shape_, plan_, access_.self), listener);
+  data_path_ =
+      std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
+                                 Wiring(*graph_, shape_, plan_, access_.self, host_.history_budget_bytes()), listener);
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
   for (const auto& [node, assignment] : data_path_->assignments()) {
     const Snapshot* snapshot = checkpoints_.find(assignment.cut, node);
@@ -119,7 +132,7 @@ void Runner::begin_generation() {
     const Round first = shape_.round_at(node, assignment.cut);
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
   }
-  started_ = plan_.generation;
+  began_ = started_ = plan_.generation;
   for (const auto& [node, assignment] : data_path_->assignments())
     cut_taker_.want_next_cut(node);  // A replay is quick.
   has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
@@ -226,10 +239,7 @@ void Runner::fall_short(std::string reason) {
   spdlog::error("{}", reason);
   shortage_ = std::move(reason);
   on_news_();
-  access_.loop.after(kShortagePause, life_.guard([this, generation = employed_for_] {
-    broken_ = std::max(broken_, generation);
-    on_news_();
-  }));
+  access_.loop.after(kShortagePause, life_.guard([this, generation = employed_for_] { note_broken(generation); }));
 }
 
 double Runner::shortfall() {
@@ -260,6 +270,7 @@ void Runner::report_links(RunReport& report) {
 }
 
 void Runner::report(RunReport& report) {
+  if (data_path_ && data_path_->lacks_history()) broken_ = started_;  // It goes back too, and makes the frames again.
   report.started = started_;
   report.broken = broken_;
   report.shortage = shortage_;
@@ -269,7 +280,12 @@ void Runner::report(RunReport& report) {
     report.schedule = {schedule_.origin_unix_ns, (access_.loop.now() - schedule_.origin).count()};
   }
   report.nodes = supervisor_.report();
+  for (NodeReport& node : report.nodes) {
+    node.kept = node.generation == began_ && began_ != started_;
+    if (node.kept) node.generation = started_;
+  }
   if (data_path_) {
+    data_path_->report_history(*graph_, shape_, report);
     note_fetched();
     float rate = 0;
     for (const NodeReport& node : report.nodes) rate = std::max(rate, node.rate);

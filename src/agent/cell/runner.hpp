@@ -48,6 +48,8 @@ class Runner {
   void end_generation();
   void employ();
   void begin_generation();
+  void carry_on();
+  void note_broken(Generation generation);
   void keep_schedule(Duration age, Incarnation coordinator);
   bool has_lenders() const;
   void record(const Snapshot& record);
@@ -77,7 +79,8 @@ class Runner {
   Findings findings_;
   std::optional<Auditor> auditor_;  // For each generation of an audit.
   bool has_end_to_record_ = false;
-  Generation started_ = 0;  // The last that began here,
+  Generation began_ = 0;    // The last in which a cell began here,
+  Generation started_ = 0;  // the last that this went on into,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
   std::string shortage_;    // What the generation that it was last employed for could not get.
   std::string failure_;

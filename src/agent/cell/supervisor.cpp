@@ -116,7 +116,7 @@ void Supervisor::assign(NodeId node, const Assignment& assignment, RegionPtr reg
   deliver_assignment(member);
 }
 
-// A generation is given to one process only. If that dies, the generation is broken.
+// An assignment is given to one process only. If that dies, its cell is broken.
 void Supervisor::deliver_assignment(Member& member) {
   if (!member.process || !member.undelivered) return;
   member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->snapshot);
@@ -153,7 +153,7 @@ void Supervisor::bury(NodeId node, const NodeExit& exit) {
   on_broken(member.assigned);
 }
 
-// As when the kernel kills a stage for its memory in the same place every time. Each death rewinds the whole run.
+// As when the kernel kills a stage for its memory in the same place every time. Each death holds up the whole run.
 void Supervisor::back_off(Member& member) {
   member.deaths.round = std::max(member.deaths.round, member.control().round.load());
   if (++member.deaths.count <= kFreeDeaths) return start_soon();

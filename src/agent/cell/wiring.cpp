@@ -1,6 +1,7 @@
 #include "agent/cell/wiring.hpp"
 
 #include "agent/cell/crowding.hpp"
+#include "agent/cell/history.hpp"
 #include "agent/cell/watchers.hpp"
 #include "link/loans.hpp"
 #include "link/scheduler.hpp"
@@ -142,7 +143,8 @@ void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
     const MachineId peer = plan.placement[wiring.nodes.contains(link.from) ? link.to : link.from];
     if (peer == wiring.relay.self) continue;
     const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
-    wiring.relay.crossings.push_back({id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead});
+    wiring.relay.crossings.push_back(
+        {id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead, placed.read});
     wiring.relay.peers[peer] = plan.machines[peer];
   }
 }
@@ -158,7 +160,8 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 
 }  // namespace
 
-Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
+Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self,
+               std::uint64_t history_budget_bytes)
     : relay{.run = plan.run,
             .era = plan.fenced_at,
             .generation = plan.generation,
@@ -174,6 +177,10 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
     nodes[node].blank = nodes[node].cut == plan.blank_cut();
   }
   add_rings(graph, shape, plan, *this);
+  for (const auto& [link, frames] : size_histories(graph, shape, plan, self, history_budget_bytes)) {
+    links.at(link).ring.history = frames;
+    links.at(link).ring.slots += frames;
+  }
   for (const auto& [node, assignment] : nodes) name_reasons(graph, node, *this);
   lay_out_region(crowding, *this);
   for (const Branch& branch : crowding.branches) wire_branch(graph, shape, plan, branch, *this);
@@ -181,8 +188,17 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
 
   // The rings are final, and can be copied to those who use them.
   give_rings_to_nodes(graph, shape, *this);
+  find_peers(graph, plan);
+}
+
+void Wiring::find_peers(const Graph& graph, const Plan& plan) {
+  const MachineId self = relay.self;
+  relay.crossings.clear();
+  relay.peers.clear();
+  relay.cells.clear();
   give_rings_to_relay(graph, plan, *this);
   if (plan.clock().pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
+  for (const auto& [peer, machine] : relay.peers) relay.cells[peer] = plan.cell_of(peer);
   relay.rounds_per_s = plan.expected_rate(graph);
   relay.watchers = choose_watchers(self, plan.machines[self].rack, relay.peers);
   relay.watch_period = std::max(kKeepAlivePeriod, plan.patience_with(self) / 8);

@@ -1,4 +1,4 @@
-// Lays out one machine's region for one generation: a ring for every link, feed and output that touches its nodes.
+// Lays out the region of one cell: a ring for every link, feed and output that touches its nodes.
 #pragma once
 
 #include "cluster/plan.hpp"
@@ -13,7 +13,10 @@ struct Wiring {
     Round read = 0;  // Where both its counters start.
   };
 
-  Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self);
+  Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self,
+         std::uint64_t history_budget_bytes = 0);
+  // Leads the links to where their other ends are now.
+  void find_peers(const Graph& graph, const Plan& plan);
   // Writes the header and the counters of a new region.
   void prepare(Region& region) const;
 

@@ -61,7 +61,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   keepers_ = Keepers(reports);
   note_late_keepers();
   orders_.clear();
-  wants_rewind_ = false;
+  wants_rewind_ = lacks_snapshots_ = false;
   const std::vector<Round> first_cuts = plan.first_cuts();
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
@@ -82,7 +82,8 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     choose_retained(part, plan, recorded);
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
-    wants_rewind_ |= start.lacks_snapshots || is_stranded(id, plan, progress);
+    lacks_snapshots_ |= start.lacks_snapshots;
+    wants_rewind_ |= is_stranded(id, plan, progress);
     part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
     part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
     part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;

@@ -46,7 +46,8 @@ class CutKeeper {
   // The machines that have the node's snapshot at the usable cut.
   std::vector<MachineId> sources(NodeId node) const;
   // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
-  bool wants_rewind() const { return wants_rewind_; }
+  bool wants_rewind() const { return wants_rewind_ || lacks_snapshots_; }
+  bool wants_all_back() const { return wants_rewind_; }
   // The old ones that are kept, whether or not they have been seen, and the latest.
   std::vector<Round> cuts_to_resume_from(PartId part) const;
   Whereabouts whereabouts(PartId part, Round cut, std::size_t enough) const;
@@ -126,6 +127,7 @@ class CutKeeper {
   std::size_t enough_ = 2;  // Copies of a snapshot.
   bool has_input_ = true;
   bool wants_rewind_ = false;
+  bool lacks_snapshots_ = false;
   // By keeper, cut, source, whether that lends them, and medium.
   std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;
   std::map<std::pair<MachineId, Round>, Time> ordered_at_;  // By keeper and cut.

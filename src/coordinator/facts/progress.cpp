@@ -16,6 +16,7 @@ void Progress::Redone::raise_to(const Redone& other) {
 
 // Before `furthest` takes the report in.
 void Progress::count_redone(const Plan& plan, const CutShape& shape, const NodeReport& node) {
+  if (node.kept) return;
   Redone& own = redone[node.node];
   if (node.generation > own.generation) own = {node.generation, furthest[node.node], own.count, own.end};
   if (node.generation < own.generation) own.before = std::max(own.before, node.round);

@@ -100,7 +100,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
                                  ? cuts.usable(part) > progress.nodes[node].round
                                  : plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0));
       if (has_grown) outdated_ = plan.generation;
-      plan.halted |= (layout.recompute.empty() && has_grown) || is_astray;
+      if ((layout.recompute.empty() && has_grown) || is_astray) plan.halt();
     }
     layout.recompute = wanted;
     for (const Rounds run : wanted.runs()) layout.lost.remove(run), layout.suspect.remove(run);
@@ -112,10 +112,10 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const bool catches_up =
         !layout.returned && can_rewind && is_bounded && reach_from(*cuts.usable(part)).end >= ceiling;
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
-    plan.halted |= owed_end > std::exchange(layout.owed_end, owed_end);
+    if (owed_end > std::exchange(layout.owed_end, owed_end)) plan.halt();
   }
   // At every step until the generation is over, since this plan may never be written.
-  plan.halted |= outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_;
+  if (outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_) plan.halt();
 }
 
 // The plan has only the words of a failure, as agent/cell/supervisor.cpp and RunSteering::heed_reports put it.

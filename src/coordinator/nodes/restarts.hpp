@@ -1,6 +1,5 @@
 // Where a run's nodes are, and when they start again. Every failure that touches a node has the same remedy: a new
-// generation, in which every node starts again from the latest cut. In lockstep the others would have to wait for the
-// failed node's replay anyway, so they may as well join it, and no link needs to keep a history.
+// generation, in which the cells that it touched start again from the latest cut, and the survivors go on.
 #pragma once
 
 #include <set>

@@ -69,7 +69,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
       plan.state == RunState::failed_but_logging && plan.options.clock == request.options.clock;
   if (!keeps_its_start(plan)) plan.options = request.options;
   if (!unchanged) {
-    plan.halted = true;
+    plan.halt();
     if (!keeps_its_origin) plan.origin_unix_ns = 0;
     plan.failure.clear();
     plan.hangs.clear();

@@ -222,11 +222,14 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
   const Graph& graph = run.graph();
   const Progress& progress = run.progress();
   status.started = !plan.halted;
+  std::size_t behind = 0;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
     const std::string& name = graph.nodes[node].name;
     NodeReport report = progress.nodes[node];
     status.started &= report.generation == plan.generation;
     report.round = std::max(progress.furthest[node], node < plan.furthest.size() ? plan.furthest[node] : 0);
+    behind += report.generation != plan.generation ||
+              progress.nodes[node].round < std::min(report.round, plan.options.rounds);
     report.processes = progress.processes[node];
     if (reports.latest(plan.placement[node]) == nullptr) report.pid = 0;
     if (report.frozen && !plan.ended()) status.problems.push_back(fmt::format("node {} is frozen", name));
@@ -238,6 +241,9 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
     }
     status.nodes.push_back({name, plan.placement[node], report, progress.redone[node].count, graph.nodes[node].stage});
   }
+  if (behind > 0 && plan.state == RunState::running && plan.has_kept_cells())
+    status.problems.push_back(
+        fmt::format("the graph is recovering: {} of its nodes are not yet back where they were", behind));
   status.link_count = graph.links.size();
 }
 

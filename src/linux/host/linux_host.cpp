@@ -80,6 +80,8 @@ std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
   return std::make_unique<ChildSource>(loop_, SourceEnvironment{etcd_, key_file_, job}, dying_sources_);
 }
 
+std::uint64_t LinuxHost::history_budget_bytes() { return available_memory() / 8; }
+
 void LinuxHost::start_relay(RelayJob job) {
   relay_loop_.post([this, job = std::move(job)] { relay_.start(job); });
 }

@@ -26,6 +26,7 @@ class LinuxHost final : public Host {
                                           const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
   void start_relay(RelayJob job) override;
+  std::uint64_t history_budget_bytes() override;
 
  private:
   EventLoop& loop_;

@@ -26,11 +26,13 @@ struct Wire final : Connection {
 
 // One machine's ring for the link. Each frame starts with the low byte of its round.
 struct Side {
-  Side(Loop& loop, BellId writer, BellId reader, std::uint32_t lead = 0)
-      : ring(*region, {1024, 2048, kBound, 4, writer, reader, reason_for_ring(0), reason_for_ring(1)}),
-        trunk(loop, region) {
-    ring.start_at(kStart);
-    trunk.add({0, 0, ring.place(), lead});
+  Side(Loop& loop, BellId writer, BellId reader, std::uint32_t lead = 0, std::uint32_t history = 0,
+       Round start = kStart)
+      : ring(*region, {1024, 2048, kBound + history, 4, writer, reader, reason_for_ring(0), reason_for_ring(1), 0,
+                       false, history}),
+        trunk(loop, region, &gauge) {
+    ring.start_at(start);
+    trunk.add({0, 0, ring.place(), lead, start});
     trunk.on_gathering = [this] { wants_beat = true; };
     connect();
   }
@@ -58,6 +60,7 @@ struct Side {
   std::shared_ptr<SimRegion> region = std::make_shared<SimRegion>(4096);
   Ring ring;
   std::deque<Message> sent;
+  TrunkGauge gauge;
   Trunk trunk;
   Wire* wire = nullptr;
   bool wants_beat = false;
@@ -68,6 +71,17 @@ struct Credits : testing::Test {
   Loop& loop = world.add_computer("a").spawn("relay").loop();
   Side near{loop, kFirstNodeBell, kRelayBell};
   Side far{loop, kRelayBell, kFirstNodeBell};
+
+  Credits() { far.deliver_to(near); }
+  // Until the reader has read all frames before `end`, or no more come.
+  static void exchange(Side& writer, Side& reader, Round end) {
+    for (int turn = 0; turn < 100; ++turn) {
+      reader.deliver_to(writer);
+      writer.write(std::min(writer.room(), end - writer.ring.written()));
+      writer.deliver_to(reader);
+      reader.read(reader.ring.occupancy());
+    }
+  }
 };
 
 TEST_F(Credits, ARingHasRoomForItsBoundAndRemembersItsPeak) {
@@ -133,6 +147,8 @@ TEST_F(Credits, ACreditThatWasLostWithItsConnectionIsSentAgain) {
 
 TEST_F(Credits, ATrunkGathersUpToAQuarterOfTheLeadOrUntilItsBeat) {
   Side side(loop, kFirstNodeBell, kRelayBell, 12);
+  far.connect();
+  far.deliver_to(side);
   side.region->listen(kRelayBell, [&] { side.trunk.flush_if_enough(); });
   const auto messages_after_writing = [&] {
     side.region->bell(kRelayBell).waiting_for = side.ring.place().frames_reason;
@@ -154,10 +170,41 @@ TEST_F(Credits, ATrunkGathersUpToAQuarterOfTheLeadOrUntilItsBeat) {
   EXPECT_EQ(messages_after_beats(), 1U);
 }
 
+TEST_F(Credits, AReaderThatStartsAgainIsServedAsFarBackAsTheHistoryGoes) {
+  for (const Round back : {20, 21}) {
+    Side writer(loop, kFirstNodeBell, kRelayBell, 0, 20);
+    Side first(loop, kRelayBell, kFirstNodeBell);
+    exchange(writer, first, kStart + 60);
+    writer.write(kBound);
+    Side second(loop, kRelayBell, kFirstNodeBell, 0, 0, kStart + 60 - back);
+    writer.connect();
+    exchange(writer, second, kStart + 90);
+    EXPECT_EQ(second.ring.read(), back == 20 ? kStart + 90 : kStart + 60 - back);
+    EXPECT_EQ(writer.gauge.lacks_history, back == 21);
+    EXPECT_EQ(writer.ring.peak(), kBound);
+  }
+}
+
+TEST_F(Credits, AWriterThatStartsAgainSendsOnlyWhatItsReaderLacks) {
+  exchange(near, far, kStart + 40);
+  near.write(2);
+  near.deliver_to(far);
+  Side second(loop, kFirstNodeBell, kRelayBell);
+  far.connect();
+  far.deliver_to(second);
+  second.write(second.room());
+  second.trunk.flush();
+  std::size_t bytes = 0;
+  for (const Message& message : second.sent) bytes += message.body.size();
+  EXPECT_EQ(bytes, 4 * (kBound - 2));
+  exchange(second, far, kStart + 70);
+  EXPECT_EQ(far.ring.read(), kStart + 70);
+}
+
 TEST_F(Credits, FramesBeyondTheCreditAreRefused) {
   near.write(kBound);
   near.deliver_to(far);
-  near.read(1);
+  Side(loop, kRelayBell, kFirstNodeBell, 0, 0, kStart + 1).deliver_to(near);
   near.write(1);
   EXPECT_THROW(near.deliver_to(far), Malformed);
   far.read(kBound);

@@ -1,0 +1,30 @@
+# Only the cells that failed go back
+
+## The problem
+
+[Every failure rewound every node](rewind-instead-of-history.md), and dialled every pair again. On 150 real machines that took 1.4 to 3.2 s and 10,747 handshakes, and made the next machine look sick: two faults became ten rewinds.
+It also emptied every link, so [deep links](../frames/quiet-deep-links.md) could hide a stumble but no failure.
+
+## The design
+
+Frame `r` of a link has one value, whoever computes it. So a cell that starts again needs only its snapshots and its inputs since the cut.
+
+- The writer's ring of a link between machines has more slots than its bound. What has not been overwritten is its history.
+- A trunk joins two cells, each named by the generation in which it began. On each connection the reader says how far it has read, and how much more it has. The writer sends from there, and never more than the bound beyond that reader's credit.
+- The coordinator picks the cut as before, and `choose_survivors` says which cells stay. A survivor reports the new generation as its own, so nothing else in the coordinator had to learn of cells.
+- Reports may be stale. A writer that is asked for frames that are gone calls its own cell broken, and goes back in the next generation. That costs a retry, and never a byte.
+
+With an old cut no history reaches, and everybody goes back by the same code.
+
+## Choices
+
+| question | chosen | instead of, and why |
+|---|---|---|
+| Who decides which cells stay? | The coordinator. | Each agent could, from its own rings. But then a short history spreads upstream by one generation for each stage, and neither a peer nor status knows which cell it is talking to. |
+| Two readers of one link at once? | No: the trunk to a replaced cell is destroyed. | Twins would make a planned move quicker, but need numbered subscriptions, and a third term in the credit. |
+| A writer whose reader is ahead | Its ring takes the credit as it is, beyond what has been written. | To clamp it would wake the relay once for each bound of the replay. |
+| A stage that is not deterministic | All that follows from a plugin's node goes back with it, and is compared by the fingerprints that exist already. | A running checksum on each link would confine that too. But it costs every frame two more passes, and needs marks at cuts that a reader may not yet have heard of. The price is that a graph with a plugin on every machine recovers as before. |
+| Who dials? | The later cell. | With the lower number dialling, half of the peers shake hands every 5 ms with a machine that is still fetching its snapshots. |
+
+The protocol was not model-checked apart: the simulator runs the real code, with histories drawn as none, tiny and ample.
+Its `bound` check now lets a node rely on each cell of its neighbour with which it has shared a generation, and on no other.
