@@ -50,12 +50,12 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
 }
 
 SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Machine& source, RunId run, Round cut,
-                                 const std::vector<NodeId>& nodes, Done done, bool again)
+                                 const std::vector<NodeId>& nodes, Done done, bool again, ConnectionPtr idle)
     : run_(run),
       done_(std::move(done)),
-      connection_(network.dial(source.address, Lane::checkpoint)),
+      connection_(idle ? std::move(idle) : network.dial(source.address, Lane::checkpoint)),
       watchdog_(loop, kPatience, [this] {
-        if (connection_ && !std::exchange(heard_, false)) finish(std::nullopt);
+        if (done_ && !std::exchange(heard_, false)) finish(std::nullopt);
       }) {
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_progress = [this] { heard_ = true; };
@@ -69,7 +69,12 @@ void SnapshotRequest::receive(const Message& message) {
 }
 
 void SnapshotRequest::finish(std::optional<std::vector<Snapshot>> snapshots) {
-  connection_.reset();
+  if (!snapshots) connection_.reset();
+  if (connection_) {
+    connection_->on_message = [](const Message&) { well_formed(false, "an answer to nothing"); };
+    connection_->on_progress = nullptr;
+    connection_->on_close = [](const std::string&) {};
+  }
   std::exchange(done_, nullptr)(std::move(snapshots));
 }
 

@@ -52,7 +52,9 @@ class SnapshotRequest {
   // `done` gets the snapshots that the source had, or nothing if it could not be asked.
   using Done = std::function<void(std::optional<std::vector<Snapshot>>)>;
   SnapshotRequest(Loop& loop, Network& network, const Machine& source, RunId run, Round cut,
-                  const std::vector<NodeId>& nodes, Done done, bool again = false);
+                  const std::vector<NodeId>& nodes, Done done, bool again = false, ConnectionPtr idle = nullptr);
+  // Once it is done: the connection, if that can serve for another request.
+  ConnectionPtr release() { return std::move(connection_); }
 
  private:
   void receive(const Message& message);

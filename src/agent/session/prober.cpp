@@ -107,7 +107,9 @@ void Prober::take_up_suspects() {
   }
 }
 
+// Among many, each machine has several peers that take turns at it.
 void Prober::check_oldest_connection() {
+  if (map_.machines.size() > kPingsPerCheck && pings_ % kPingsPerCheck != 0) return;
   const auto age = [&](const auto& entry) {
     return entry.second.unanswered == 0 ? pings_ - entry.second.dialled_at : 0;
   };
