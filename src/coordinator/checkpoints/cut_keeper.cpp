@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
 constexpr double kSavedBytesPerS = 50e6;     // What one node's checkpoints may cost a disk.
-constexpr std::size_t kCopiesInMemory = 2;
+// Among so many, two are lost together too often for that to send every cell far back.
+constexpr std::size_t kManyMachines = 12;
 // The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
 constexpr double kHeldBytesPerS = 40e6;
 constexpr Duration kLongestPeriodForFrames = 4s;
@@ -59,6 +60,8 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   const std::size_t without_input = copies_to_trim(plan, reports, false, late_until_.size());
   const std::size_t with_input = copies_to_trim(plan, reports, true, late_until_.size());
   keepers_ = Keepers(reports);
+  const bool is_cheap = std::ranges::none_of(graph_->nodes, &NodeSpec::has_large_state);
+  in_memory_ = is_cheap && reports.workers() >= kManyMachines ? 3 : 2;
   note_late_keepers();
   orders_.clear();
   wants_rewind_ = lacks_snapshots_ = false;
@@ -250,7 +253,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   if (const std::optional<Round> blank = plan.blank_cut(); blank && is_allowed(*blank)) part.starts.push_back(*blank);
   part.held = part.safe = 0;
   const auto has_spare = [&](const auto& node) {
-    return are_enough(node.second, std::not_fn(&Copy::lent), kCopiesInMemory);
+    return are_enough(node.second, std::not_fn(&Copy::lent), in_memory_);
   };
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !is_allowed(cut)) continue;
@@ -387,7 +390,7 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
 // waits for a disk that is not full: one that is still has memory, and the room that it keeps for checkpoints.
 std::vector<MachineId> CutKeeper::keepers_of(MachineId origin, Medium medium, const Plan& plan,
                                              const RunReports& reports) const {
-  const std::size_t enough = medium == Medium::disk ? enough_ : kCopiesInMemory;
+  const std::size_t enough = medium == Medium::disk ? enough_ : in_memory_;
   std::vector<MachineId> asked{origin};
   std::vector<MachineId> trusted;
   if (medium == Medium::memory || !reports.short_of_disk(origin)) trusted.push_back(origin);
@@ -411,7 +414,7 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
   if (found == part.cuts.end()) return;
   const bool complete = found->second.size() == part.nodes.size();
   const bool on_disk = medium == Medium::disk;
-  const std::size_t enough = on_disk ? enough_ : kCopiesInMemory;
+  const std::size_t enough = on_disk ? enough_ : in_memory_;
   for (const auto& [node, copies] : found->second) {
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
     if (durable == 0 && !complete) continue;  // So that a machine's snapshots travel together.

@@ -1,6 +1,6 @@
 // Asks for checkpoints, gets each snapshot onto enough machines, and knows which cut a rewind can start from.
 //
-// A cut is held once two racks have each snapshot in memory, which is all that a rewind after one failure needs.
+// A cut is held once two racks have each snapshot in memory, or three in a large cluster.
 // One at a time of those is then saved, and is safe once it is on enough disks. So a slow disk delays trimming, but
 // does not lengthen a replay. See journal/recovery/large-states.md.
 //
@@ -125,6 +125,7 @@ class CutKeeper {
   std::vector<Part> parts_;
   Keepers keepers_;
   std::size_t enough_ = 2;  // Copies of a snapshot.
+  std::size_t in_memory_ = 2;
   bool has_input_ = true;
   bool wants_rewind_ = false;
   bool lacks_snapshots_ = false;

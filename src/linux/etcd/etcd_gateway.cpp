@@ -199,6 +199,7 @@ EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::str
   // Under TLS 1.3, a member that wants a certificate hangs up only after the handshake.
   const bool anonymous = access_.urls[session->member].starts_with("https://") && access_.cert_file.empty();
   const char* silence = anonymous ? "no answer; it may want --etcd-cert" : "no answer";
+  if (response.status == 404) answer = "is it etcd, with enable-grpc-gateway: true? A config file leaves that off";
   const char* unsent = why_unsent(error);
   give_back(session, refused             ? fmt::format("status {}: {}", response.status, printable(answer))
                      : unsent != nullptr ? unsent
