@@ -162,12 +162,13 @@ OPERATORS_BUGS = {
     "take up old roles from a snapshot": (
         "agent/session/map_follower.cpp", "return has_old_roles ||", "return"),
     "one run's failure halts them all": (
-        "coordinator/coordinator.cpp", "std::ranges::any_of(lost, runs_nodes);",
-        "(std::ranges::any_of(lost, runs_nodes) || std::ranges::any_of(map().runs, [&](const auto& other) {"
+        "coordinator/coordinator.cpp", "    for (const MachineId machine : lost) {\n      if (plan.computes()",
+        "if (plan.computes() && std::ranges::any_of(map().runs, [&](const auto& other) {"
         " const RunReports of(state_.detector, map(), other.first); bool broken = false;"
         " for (MachineId m = 0; m < map().machines.size(); ++m)"
         " broken |= of.latest(m) && other.second.generation > 0 && of.latest(m)->broken == other.second.generation;"
-        " return broken && !other.second.ended() && !other.second.halted; }));"),
+        " return broken && !other.second.ended() && !other.second.halted; })) plan.halt();"
+        " for (const MachineId machine : lost) { if (plan.computes()"),
 }
 
 # These need a recovery that hears only disks that are behind.

@@ -73,7 +73,7 @@ class FaultyStages(Case):
 
     def test_a_replay_catches_a_stage_that_reads_the_clock(self):
         run = self.start(self.faulty("clock"))
-        os.kill(named(run.wait_for_round(500)["nodes"], "dish")["pid"], signal.SIGKILL)
+        os.kill(named(run.wait_for_round(500)["nodes"], "suspect")["pid"], signal.SIGKILL)
         self.assert_caught(run, r"node suspect is not deterministic.* round \d+")
 
     def test_it_is_caught_by_its_reader_when_its_machine_is_lost(self):
