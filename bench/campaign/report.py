@@ -13,7 +13,7 @@ def rate(result):
     (start, first), (end, last) = timeline[0], timeline[-1]
     yield (f"{result['name']}: {len(result['senders'])} feeds on {len(result['machines'])} machines for {end - start:.0f} s: "
            f"{(last - first) / (end - start):.0f} rounds/s (by the second {spread(rates, '.0f')}), "
-           f"longest gap {result['longest_gap_s']:.2f} s, {result['status']['rewinds']} rewinds")
+           f"slowest node {result['slowest_node_rate']:.0f}, longest gap {result['longest_gap_s']:.2f} s, {result['status']['rewinds']} rewinds")
     if result["rate"]:
         behind = [at - rounds / result["rate"] for at, rounds in timeline]
         yield f"  behind the antennas, s: {spread(behind, '.2f')}, and {behind[-1]:.2f} at the end"

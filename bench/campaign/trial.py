@@ -125,17 +125,19 @@ class Trial(Host):
         events = []
         threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
         self.tell_progress(readers.values(), schedule.counted_from)
+        began = (time.time(), slowest_node(self.status()))
         trace_path = self.options.out / f"{self.options.name}-{run}.jsonl"
         with open(trace_path, "w") as file:
             self.start("trace", self.tidelock("trace", "--seconds", self.options.seconds - LAST_LOOK_S), stdout=file)
         self.tell_progress(readers.values(), schedule.end - LAST_LOOK_S)
-        status = self.status()
+        asked_at, status = time.time(), self.status()
         self.tell_progress(readers.values(), schedule.end)
         on_end()
         machines = [self.wait_for(f"{run}/figures/{machine}") for machine in self.machines]
         slowest = min(readers.values(), key=Reader.rounds)
         seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
         result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
+                  "slowest_node_rate": (slowest_node(status) - began[1]) / (asked_at - began[0]),
                   "started_at": schedule.start, "submit": self.options.submit,
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
@@ -163,6 +165,11 @@ class Trial(Host):
                 for address in addresses:
                     news.sendto(b"%d" % min(reader.rounds() for reader in readers), address)
                 time.sleep(0.01)
+
+
+def slowest_node(status):
+    """Deep links that drain would flatter the reader's rate, but not this."""
+    return min(node["round"] for node in status["nodes"])
 
 
 def choose_senders(status, bandwidths, remote):
