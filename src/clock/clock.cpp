@@ -102,7 +102,7 @@ Tick Clock::tick(const ClockReading& reading) {
   const double behind = scheduled - settings_.rate * to_seconds(reading.feed_lag) - phase_;
   const double asked = std::max(settings_.rate + kCatchUpPerS * behind, kSlowestAsked * settings_.rate);
   const double shared_rate = std::min(asked, kMargin * floor_.slowest.limit());
-  const double free_slack = site_.slack - reading.links.in_flight / 2;
+  const double free_slack = std::min(site_.slack, reading.links.free_slack);
   step_ = choose_step(shared_rate, free_slack);
   if (step_ > free_slack / 2) return coast(reading, why_no_step_fits(shared_rate, free_slack));
   steering_ = reading.feed_lag > 0s ? Steering::by_feeds : Steering::by_schedule;

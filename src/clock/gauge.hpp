@@ -16,6 +16,7 @@ struct LinkReading {
   int links = 0;
   double pull = 0;       // Each link adds from about -1, "wait for me", to 1, "I am waiting for you".
   double in_flight = 0;  // The most frames' worth of round trip on any link.
+  double free_slack = std::numeric_limits<double>::max();  // The least that any link can gain or lose beyond its own.
   Floor heard;
 };
 
@@ -33,7 +34,9 @@ class Gauge {
     if (heard.capacity > 0) gap_ += kLearning * (static_cast<float>(heard.fill) / kFull - fill_ - gap_);
     position_ = sum.links++;
     sum.pull += sign_ * (2 * (fill_ - rest_) + gap_);
-    sum.in_flight = std::max<double>(sum.in_flight, sign_ * gap_ * bound_);
+    const double in_flight = std::max(0.0F, sign_ * gap_ * bound_);
+    sum.in_flight = std::max(sum.in_flight, in_flight);
+    sum.free_slack = std::min(sum.free_slack, (bound_ - in_flight) / 2);
     sum.heard.add(heard, position_);
   }
 

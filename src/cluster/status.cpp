@@ -91,6 +91,12 @@ Json rerun_of(const Status& status) {
           {"difference", first ? Json{{"node", status.nodes.at(first->node).name}, {"round", first->round}} : Json()}};
 }
 
+std::uint64_t history_bytes_of(const Status& status) {
+  std::uint64_t bytes = 0;
+  for (const MachineStatus& machine : status.machines) bytes += machine.machine.up ? machine.history_bytes : 0;
+  return bytes;
+}
+
 Json to_json(const Status& status, const NodeStatus& node) {
   const NodeReport& report = node.report;
   return {{"name", node.name},
@@ -269,7 +275,7 @@ std::string to_json(const Status& status) {
             {"standing_by", names_of(status, status.standing_by())},
             {"racks", to_json(rack_loss(status))},
             {"rerun", rerun_of(status)},
-            {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
+            {"history_bytes", history_bytes_of(status)}};
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
   for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost,
                     history_bytes] : status.machines) {
