@@ -80,8 +80,8 @@ std::optional<std::vector<MachineId>> Restarts::choose_homes(const Placer::Quest
   return homes;
 }
 
-// To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until all have to go
-// back anyway.
+// To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until its nodes have to
+// go back anyway.
 bool Restarts::is_worth_going_home(const Plan& plan, NodeId node) const {
   return !failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty() ||
          pace_.behind_for() > kTimeToCatchUp;
@@ -92,14 +92,14 @@ bool Restarts::is_worth_going_home(const Plan& plan, NodeId node) const {
 std::vector<MachineId> Restarts::placement_now(Plan& plan, const RunReports& reports) const {
   std::vector<MachineId> keep = plan.placement;
   std::vector<NodeId> homeward;
-  const bool all_go_back = plan.halted && !(plan.has_kept_cells() && plan.confines_failures());
   for (NodeId node = 0; node < keep.size(); ++node) {
     const std::string& pin = graph_->nodes[node].machine;
     if (!pin.empty() && plan.machines[plan.home[node]].name != pin && plan.find_machine(pin) != kNoMachine) {
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    const bool is_time = all_go_back || (reports.settled(home) && is_worth_going_home(plan, node));
+    const bool goes_back = plan.halted && (plan.cell_of(keep[node]) == 0 || !plan.confines_failures());
+    const bool is_time = goes_back || (reports.settled(home) && is_worth_going_home(plan, node));
     const MachineId now = keep[node];
     const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
     if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))

@@ -285,8 +285,8 @@ void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
   const std::vector<MachineId> drawn = place_inputs(*graph_, restarts_.hosts(plan, reports), plan.placement, inputs);
   for (NodeId node = 0; node < drawn.size(); ++node) {
     if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
+    if (drawn[node] != plan.placement[node]) plan.end_cell(plan.placement[node]);
   }
-  plan.halt();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     Tail& tail = plan.logs[log].tail;
     const NodeId node = graph_->log(log).node;
