@@ -32,6 +32,7 @@ with Lab() as c:
         with contextlib.suppress(OSError):
             while "quiet" not in sys.argv: sender.stdin.write(bytes(F)); time.sleep(.2)
     threading.Thread(target=trickle, daemon=True).start(); feed(c, bytes(4000 * F), 0)
-    until(lambda: p.poll() is not None, 200); need(x := until(c.status), "status")
+    until(lambda: (c.status() or {}).get("state") == "failed", 200); need(x := until(c.status), "status")
+    if x["state"] == "failed": c("stop"); until(lambda: p.poll() is not None, 60)  # It logs its feeds until then.
     print("run exits", p.poll(), x["state"], x["problems"], "rewinds:", x["rewinds"], "saved:", [o["saved"] for o in x["outputs"]])
-    sys.exit(int(p.poll() is None))
+    sys.exit(int(p.poll() != 1))
