@@ -233,6 +233,10 @@ Guard guard_of(const Plan& plan, const Graph& graph, const RunReports& reports, 
   const Receivers receivers(plan, reports, feed);
   if (const MachineId warm = warm_standby(plan, reports, feed); warm != kNoMachine)
     return receivers.shares_rack(warm) && reports.racks().can_lose_one() ? Guard::in_heads_rack : Guard::enough;
+  // Such a source holds no samples, and is started again at the first round that the log lacks.
+  for (const MachineId id : {plan.logs[feed].tail.head(), plan.standby_of(feed)}) {
+    if (receivers.on(id).warmth == Warmth::unable) return Guard::enough;
+  }
   // It cannot get warm while nothing is sent.
   const bool listens = receivers.on(plan.standby_of(feed)).pid != 0;
   return listens && !receivers.on(plan.logs[feed].tail.head()).is_supplied ? Guard::enough : Guard::missing;

@@ -12,7 +12,7 @@ using testing::IsEmpty;
 
 struct Standbys : SmallRun {
   // A letter for each machine's rack. Each machine is the head of one feed.
-  void start_on(std::string_view racks) {
+  void start_on(std::string_view racks, bool prints = false) {
     std::string text = "name = 'array'\n";
     RunOptions options{.machines = static_cast<std::uint32_t>(racks.size())};
     for (LogId feed = 0; feed < racks.size(); ++feed, world.run_for(100ms)) {
@@ -23,7 +23,9 @@ struct Standbys : SmallRun {
       text += fmt::format("[[output]]\nname = 'out{0}'\nfrom = 'in{0}'\n", feed);
       options.sources[feed] = {"listen {from}", true};
     }
-    cluster.workload().run_source = [](const SourceJob&, SimSource&) {};
+    cluster.workload().run_source = [prints](const SourceJob&, SimSource& source) {
+      if (prints) source.print([left = 3]() mutable { return Buffer(std::string(left-- > 0 ? 4096 : 0, 'x')); });
+    };
     ASSERT_TRUE(cluster.submit(parse_graph(text, "array.toml", cluster.workload().catalog), options));
     world.run_for(40s);
   }
@@ -55,6 +57,11 @@ TEST_F(Standbys, LeaveTheirHeadsRackAsSoonAsAnotherIsUp) {
   ASSERT_EQ(cluster.plan().standbys.size(), racks.size());
   for (const auto& [feed, standby] : cluster.plan().standbys) EXPECT_NE(racks[standby], racks[log(feed).tail.head()]);
   EXPECT_THAT(status().problems, IsEmpty());
+}
+
+TEST_F(Standbys, AreNotMissedOfASourceThatCanNeverBeWarm) {
+  start_on("abc", true);
+  EXPECT_THAT(status().problems, testing::Not(Contains(HasSubstr("standby"))));
 }
 
 }  // namespace
