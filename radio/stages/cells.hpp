@@ -8,6 +8,12 @@
 
 namespace tidelock::radio {
 
+// A graph that older stages have read, and that is run with --other-code, lacks the newer parameters.
+template <class T>
+T value_or(const Setup& setup, const std::string& name, T fallback) {
+  return setup.params.contains(name) ? setup.get<T>(name) : fallback;
+}
+
 inline Parameter channels_parameter() { return {"channels", Kind::integer, std::nullopt, 1, kMaxChannels}; }
 
 // Engines that share a channel each take a slice of every round: so many of a cell's spectra, in place of a whole cell.
@@ -15,10 +21,46 @@ inline constexpr std::size_t kMaxTimeSlices = 8;
 inline Parameter time_slices_parameter() { return {"time_slices", Kind::integer, 1, 1, kMaxTimeSlices}; }
 
 inline std::size_t time_slices(const Setup& setup) {
-  const std::size_t slices = setup.params.contains("time_slices") ? setup.get("time_slices") : 1;
+  const std::size_t slices = value_or<std::int64_t>(setup, "time_slices", 1);
   require(std::has_single_bit(slices), "give 1, 2, 4 or 8 time slices");
   return slices;
 }
+
+inline constexpr std::size_t kMaxFrameChannels = 4096;  // An antenna's frame is a Cell's bytes for each.
+inline constexpr std::size_t kMaxTransform = 1 << 18;   // Channels across the band, of which a zoom keeps some.
+
+// A transform with more channels than a frame has makes its cells from several rounds. They leave over as many rounds,
+// starting with the last of those: each link carries the next few of its channels in each, and at the end any room
+// that is left holds flags.
+inline Parameter cell_rounds_parameter() { return {"cell_rounds", Kind::integer, 1, 1, kMaxTransform / 4}; }
+
+inline std::size_t cell_rounds(const Setup& setup) {
+  const std::size_t rounds = value_or<std::int64_t>(setup, "cell_rounds", 1);
+  require(std::has_single_bit(rounds) && value_or<std::int64_t>(setup, "integration", 0) % rounds == 0,
+          "make cell_rounds a power of two that divides the integration");
+  return rounds;
+}
+
+// The channels that a filter bank keeps.
+struct Zoom {
+  std::size_t first = 0;
+  std::size_t count = 0;
+};
+
+inline Parameter zoom_parameter() { return {"zoom", Kind::integers, std::vector<std::int64_t>{}, 0, kMaxTransform}; }
+
+inline Zoom zoom_of(const Setup& filter_bank, std::size_t channels) {
+  const auto given = value_or(filter_bank, "zoom", std::vector<std::int64_t>{});
+  require(given.empty() || given.size() == 2, "give zoom as [first channel, count]");
+  const Zoom zoom =
+      given.empty() ? Zoom{0, channels} : Zoom{static_cast<std::size_t>(given[0]), static_cast<std::size_t>(given[1])};
+  require(zoom.count >= 1 && zoom.count <= kMaxChannels && zoom.first + zoom.count <= channels,
+          "give a zoom of 1 to 32768 channels, within the band");
+  return zoom;
+}
+
+// The round in which a stage after the filter banks gets the first channels of the first cell.
+inline Round first_cell_round(const Setup& setup) { return setup.get("lag") + cell_rounds(setup) - 1; }
 
 // Calls `use` with the number as a constant.
 template <class Use>
@@ -33,11 +75,13 @@ void with_time_slices(std::size_t slices, Use use) {
 
 // Refuses, as StageType::check does, frames of any other shape.
 inline std::size_t count_inputs(const Setup& setup) {
-  const std::size_t input_bytes = setup.get("channels") * sizeof(Cell) / time_slices(setup);
+  const std::size_t input_bytes =
+      divide_up(setup.get("channels"), cell_rounds(setup)) * sizeof(Cell) / time_slices(setup);
+  const std::string remedy =
+      "give its inputs frames with all its channels of whole antennas: a multiple of " + std::to_string(input_bytes);
   std::size_t inputs = 0;
   for (const std::size_t bytes : setup.input_bytes) {
-    require(bytes % input_bytes == 0, "give its inputs frames with all its channels of whole antennas: a multiple of " +
-                                          std::to_string(input_bytes));
+    require(bytes % input_bytes == 0, remedy);
     inputs += bytes / input_bytes;
   }
   return inputs;

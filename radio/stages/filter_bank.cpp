@@ -1,12 +1,15 @@
 // filter_bank: splits one antenna's voltages into channels, and points it at the centre of the field.
 //
-//   inputs  Sample[16 * channels]; then, if wanted, the control feed: a ControlFrame
+//   inputs  Sample[16 * channels / cell_rounds]; then, if wanted, the control feed: a ControlFrame
 //   ports   Cell[some channels], or a slice of their time: see scatter.hpp
 //   params  those of an Observation and a Schedule; `position`; `input`, the number that corrections know it by; `lag`;
 //           `taps`; `time_slices`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and
 //           what holds until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first
 //           channel, a last channel, a gain and a phase for each of any number of ranges; `orders`: see orders.hpp;
-//           `moving_window`, which very few channels need: the window then follows the remainder of the delay too
+//           `moving_window`, which very few channels need: the window then follows the remainder of the delay too;
+//           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
+//           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
+//           than its transform does
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -15,6 +18,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <tidelock/processor.hpp>
 
 #include "radio/stages/geometry.hpp"
 #include "radio/stages/orders.hpp"
@@ -27,13 +31,21 @@
 namespace tidelock::radio {
 namespace {
 
+std::size_t transform_channels(const Setup& setup) { return setup.input_bytes[0] / sizeof(Cell) * cell_rounds(setup); }
+
+std::size_t gain_channels(const Setup& setup) {
+  const std::size_t given = value_or<std::int64_t>(setup, "gain_channels", 0);
+  require(given == 0 || std::has_single_bit(given), "make gain_channels a power of two");
+  return given != 0 ? given : transform_channels(setup);
+}
+
 std::vector<Correction> initial_corrections(const Setup& setup) {
   std::vector<Correction> corrections = {{.fields = Correction::kGain | Correction::kPhase | Correction::kDelay,
                                           .gain = setup.get<double>("gain"),
                                           .phase_deg = setup.get<double>("phase"),
                                           .delay_s = setup.get<double>("delay")}};
   const auto& ranges = setup.get<std::vector<double>>("bandpass");
-  const std::size_t channels = setup.input_bytes[0] / sizeof(Cell);
+  const std::size_t channels = gain_channels(setup);
   for (std::size_t i = 0; i < ranges.size(); i += 4) {
     require(i + 4 <= ranges.size() && ranges[i] >= 0 && ranges[i] <= ranges[i + 1] &&
                 ranges[i + 1] < static_cast<double>(channels),
@@ -49,10 +61,10 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
   return corrections;
 }
 
-// A whole number of frames, so that a frame is never split.
+// A whole number of cells, so that a frame is never split.
 std::size_t ring_samples(const Setup& setup) {
-  const std::size_t frame = setup.input_bytes[0] / sizeof(Sample);
-  return (2 + divide_up(2 * setup.get("max_delay"), frame)) * frame;
+  const std::size_t cell = transform_channels(setup) * kSpectraPerRound;
+  return (2 + divide_up(2 * setup.get("max_delay"), cell)) * cell;
 }
 
 // With a phase that advances by `turns` from each spectrum to the next, and is 0 in the middle of the round.
@@ -73,15 +85,19 @@ class FilterBank : public Stage {
         position_(observation_.earth_fixed(position_of(setup))),
         lag_(setup.get("lag")),
         max_delay_(setup.get("max_delay")),
-        time_slices_(time_slices(setup)),
-        moves_window_(setup.params.contains("moving_window") && setup.get<bool>("moving_window")),
-        gains_(setup.input_bytes[0] / sizeof(Cell)),
-        cells_(gains_.size()),
-        polyphase_(gains_.size(), setup.get("taps"), setup.get<bool>("real")),
-        delayed_(polyphase_.span()),
-        calibration_(static_cast<std::uint16_t>(setup.get("input")), gains_.size()),
+        cell_rounds_(cell_rounds(setup)),
+        channels_(transform_channels(setup)),
+        zoom_(zoom_of(setup, channels_)),
+        moves_window_(value_or(setup, "moving_window", false)),
+        scatter_(setup, zoom_.count),
+        gains_(zoom_.count),
+        cells_(cell_rounds_ > 1 ? divide_up(zoom_.count, cell_rounds_) * cell_rounds_ : rounds_at_once() * zoom_.count),
+        polyphase_(channels_, setup.get("taps"), setup.get<bool>("real")),
+        unwrapped_(polyphase_.span() + kLineParts),
+        calibration_(static_cast<std::uint16_t>(known_as(setup)), gain_channels(setup)),
         schedule_(setup),
         ring_(ring_samples(setup), kFlagged) {
+    flag(cells_);
     for (const Correction& correction : initial_corrections(setup)) calibration_.apply(correction);
     const LoggedOrders earlier = orders_of(setup);
     catch_up(calibration_, earlier);
@@ -89,73 +105,121 @@ class FilterBank : public Stage {
   }
 
   void step(const Step& step) override {
-    if (step.round < lag_ || !channelise(step.round - lag_, step.inputs, cells_)) {
-      for (Cell& cell : cells_) cell.fill(kFlagged);
-    }
-    scatter(cells_, time_slices_, step.ports);
+    for (std::size_t done = 0; done < step.rounds;)
+      done += cell_rounds_ == 1 ? run_cells(step, done) : run_part(step, done);
   }
 
   void state(State& state) override {
     state(ring_);
     calibration_.state(state);
     schedule_.state(state);
+    if (cell_rounds_ > 1) state(cells_);
   }
 
  private:
-  std::size_t frame_samples() const { return gains_.size() * kSpectraPerRound; }
+  static void flag(std::span<Cell> cells) {
+    for (Cell& cell : cells) cell.fill(kFlagged);
+  }
+
+  // Enough to fill the cache lines of thin links, and few enough for their cells to stay in the cache.
+  std::size_t rounds_at_once() const { return std::clamp<std::size_t>(2048 / zoom_.count, 1, 16); }
+  std::size_t frame_samples() const { return channels_ / cell_rounds_ * kSpectraPerRound; }
   double seconds_at(Round round) const {
     return static_cast<double>(round) * static_cast<double>(frame_samples()) / observation_.bandwidth_hz;
   }
 
-  // When the middle of a round's window was sampled. The Earth has turned on while the ring held it back.
+  // When the middle of the window that ends with a round was sampled. The Earth has turned on while the ring held it
+  // back.
   double sampled_at(Round round) const {
-    const std::size_t age = max_delay_ + delayed_.size() / 2;
+    const std::size_t age = max_delay_ + polyphase_.span() / 2;
     return seconds_at(round + 1) - static_cast<double>(age) / observation_.bandwidth_hz;
   }
 
-  // Returns false if the round has no good data.
-  bool channelise(Round round, std::span<const InputFrame> inputs, std::span<Cell> cells) {
-    const std::size_t head = round % (ring_.size() / frame_samples()) * frame_samples();
-    std::memcpy(&ring_[head], inputs[0].data, inputs[0].size);
-    for (const InputFrame& control : inputs.subspan(1)) {
-      calibration_.receive(control.as<Correction>()[0]);
-      schedule_.receive(control.as<ScheduleChange>()[0], round);
-    }
+  // These two run some of the step's rounds, from its frame `first` on, and return how many.
+  std::size_t run_cells(const Step& step, std::size_t first) {
+    const std::size_t rounds =
+        std::min(step.rounds - first, rounds_at_once() - (step.round + first) % rounds_at_once());
+    for (std::size_t i = 0; i < rounds; ++i)
+      take(step, first + i, std::span(cells_).subspan(i * zoom_.count, zoom_.count));
+    scatter_.deal_rounds(cells_, step, first, rounds);
+    return rounds;
+  }
 
+  std::size_t run_part(const Step& step, std::size_t first) {
+    const std::size_t past = (step.round + first + 1 - lag_) % cell_rounds_;  // A power of two, so this may wrap.
+    const std::size_t rounds = std::min(step.rounds - first, cell_rounds_ - past);
+    for (std::size_t i = 0; i < rounds; ++i) take(step, first + i, std::span(cells_).first(zoom_.count));
+    scatter_.deal_part(cells_, past, step, first, rounds);
+    return rounds;
+  }
+
+  // Writes the cells if this frame is their last. Before the antennas' first round they are still flags.
+  void take(const Step& step, std::size_t frame, std::span<Cell> cells) {
+    if (step.round + frame < lag_) return;
+    const Round round = step.round + frame - lag_;
+    const std::size_t head = round % (ring_.size() / frame_samples()) * frame_samples();
+    std::memcpy(&ring_[head], step.inputs[0].later(frame).data, step.inputs[0].size);
+    for (const InputFrame& control : step.inputs.subspan(1)) {
+      calibration_.receive(control.later(frame).as<Correction>()[0]);
+      schedule_.receive(control.later(frame).as<ScheduleChange>()[0], round);
+    }
     const Correction& correction = calibration_.at(round);
     const Scan& scan = schedule_.at(round);
+    if ((round + 1) % cell_rounds_ != 0) return;
+    if (!channelise(round, head + frame_samples(), correction, scan, cells)) flag(cells);
+  }
+
+  // Of the samples up to `end` in the ring. Returns false if there is no good data.
+  bool channelise(Round round, std::size_t end, const Correction& correction, const Scan& scan, std::span<Cell> cells) {
     const double seconds = sampled_at(round);
     if (scan.intent == Intent::idle || seconds > observation_.lasts_seconds()) return false;
 
-    const Vector centre = Earth(observation_, site_, seconds).apparent(unit_vector(scan.centre));
+    if (!field_ || field_->first != scan.centre) field_.emplace(scan.centre, unit_vector(scan.centre));
+    const Vector centre = Earth(observation_, site_, seconds).apparent(field_->second);
     const double late = correction.delay_s + correction.delay_rate * (seconds - seconds_at(correction.from));
     const double early = dot(position_, centre) / kLightSpeed - late;
     const double samples = early * observation_.bandwidth_hz;
     const double whole = std::floor(samples + 0.5);
     if (correction.gain == 0 || std::abs(whole) > static_cast<double>(max_delay_)) return false;
 
-    read_ring(head + frame_samples(), max_delay_ + static_cast<std::int64_t>(whole));
     set_gains(correction.gain, correction.phase_deg / 360 - early * observation_.frequency_hz, samples - whole);
     if (moves_window_) polyphase_.shift_window(samples - whole);
     const auto fringe = fringe_turns(advance_rate(position_, centre) - correction.delay_rate);
-    polyphase_.channelise(delayed_, gains_, fringe ? &*fringe : nullptr, cells);
+    polyphase_.channelise(read_ring(end, max_delay_ + static_cast<std::int64_t>(whole)), zoom_.first, gains_,
+                          fringe ? &*fringe : nullptr, cells);
     flag_masked_channels(cells);
     return true;
   }
 
-  void read_ring(std::size_t end, std::size_t held_back) {
-    const std::size_t begin = (end + ring_.size() - held_back - delayed_.size()) % ring_.size();
-    const std::size_t before_wrap = std::min(delayed_.size(), ring_.size() - begin);
-    std::copy_n(&ring_[begin], before_wrap, delayed_.data());
-    std::copy_n(ring_.data(), delayed_.size() - before_wrap, delayed_.data() + before_wrap);
+  std::span<const Sample> read_ring(std::size_t end, std::size_t held_back) {
+    const std::size_t count = polyphase_.span();
+    const std::size_t begin = (end + ring_.size() - held_back - count) % ring_.size();
+    if (begin + unwrapped_.size() <= ring_.size()) return {&ring_[begin], count};
+    const std::size_t before_wrap = std::min(count, ring_.size() - begin);
+    std::copy_n(&ring_[begin], before_wrap, unwrapped_.data());
+    std::copy_n(ring_.data(), count - before_wrap, unwrapped_.data() + before_wrap);
+    return {unwrapped_.data(), count};
+  }
+
+  // Of those that are kept, in bandwidths from the frequency that the receiver mixes down to 0.
+  double first_channel() const {
+    return polyphase_.first_channel() + static_cast<double>(zoom_.first) / static_cast<double>(channels_);
+  }
+
+  // That of the nearest channel in the bandpass, which must not be empty.
+  Phasor bandpass_at(std::size_t channel) const {
+    const std::span<const Phasor> bandpass = calibration_.bandpass();
+    const std::size_t nearest =
+        ((zoom_.first + channel) * bandpass.size() + channels_ / 2) >> std::countr_zero(channels_);
+    return bandpass[std::min(nearest, bandpass.size() - 1)];
   }
 
   void set_gains(double amplitude, double turns, double samples_early) {
-    const Phasor slope = phasor(-samples_early / static_cast<double>(gains_.size()));
-    Phasor gain = Phasor{amplitude, 0} * phasor(turns - samples_early * polyphase_.first_channel());
-    const std::span<const Phasor> bandpass = calibration_.bandpass();
+    const Phasor slope = phasor(-samples_early / static_cast<double>(channels_));
+    Phasor gain = Phasor{amplitude, 0} * phasor(turns - samples_early * first_channel());
+    const bool is_flat = calibration_.bandpass().empty();
     for (std::size_t channel = 0; channel < gains_.size(); ++channel, gain = gain * slope) {
-      gains_[channel] = narrowed(bandpass.empty() ? gain : gain * bandpass[channel]);
+      gains_[channel] = narrowed(is_flat ? gain : gain * bandpass_at(channel));
     }
   }
 
@@ -163,11 +227,10 @@ class FilterBank : public Stage {
   // is left to drift by kStillTurns in a round loses under 7 millionths of its flux.
   std::optional<FringeTurns> fringe_turns(double seconds_a_second) const {
     constexpr double kStillTurns = 1e-3;
-    const auto channels = static_cast<double>(gains_.size());
+    const auto channels = static_cast<double>(channels_);
     // A spectrum lasts one cycle of the channels' spacing, so these are its turns for each channel above 0 Hz.
     const double turns = -seconds_a_second;
-    const double first =
-        (observation_.frequency_hz / observation_.bandwidth_hz + polyphase_.first_channel()) * channels;
+    const double first = (observation_.frequency_hz / observation_.bandwidth_hz + first_channel()) * channels;
     if (std::abs(turns) * (first + channels) * kSpectraPerRound < kStillTurns) return std::nullopt;
     FringeTurns fringe = {};
     fill_spectra(fringe.first, turns * first);
@@ -176,9 +239,8 @@ class FilterBank : public Stage {
   }
 
   void flag_masked_channels(std::span<Cell> cells) const {
-    const std::span<const Phasor> bandpass = calibration_.bandpass();
-    for (std::size_t channel = 0; channel < bandpass.size(); ++channel) {
-      if (bandpass[channel].re == 0 && bandpass[channel].im == 0) cells[channel].fill(kFlagged);
+    for (std::size_t channel = 0; channel < cells.size() && !calibration_.bandpass().empty(); ++channel) {
+      if (const Phasor gain = bandpass_at(channel); gain.re == 0 && gain.im == 0) cells[channel].fill(kFlagged);
     }
   }
 
@@ -187,12 +249,16 @@ class FilterBank : public Stage {
   const Vector position_;
   const Round lag_;
   const std::int64_t max_delay_;
-  const std::size_t time_slices_;
+  const std::size_t cell_rounds_;
+  const std::size_t channels_;
+  const Zoom zoom_;
   const bool moves_window_;
+  const Scatter scatter_;
   std::vector<Complex> gains_;
-  std::vector<Cell> cells_;
+  std::vector<Cell> cells_;  // Of the last few rounds, or those that are still leaving.
   Polyphase polyphase_;
-  std::vector<Sample> delayed_;
+  std::vector<Sample> unwrapped_;
+  std::optional<std::pair<Direction, Vector>> field_;
 
   Calibration calibration_;
   Schedule schedule_;
@@ -204,17 +270,19 @@ void check(const Setup& setup) {
   position_of(setup);
   scans_of(setup);
   const std::size_t bytes = setup.input_bytes[0];
-  require(std::has_single_bit(bytes) && bytes >= 4 * sizeof(Cell) && bytes <= kMaxChannels * sizeof(Cell),
+  require(std::has_single_bit(bytes) && bytes >= 4 * sizeof(Cell) && bytes <= kMaxFrameChannels * sizeof(Cell),
           "give its first input a frame of 32 bytes for each channel, with 4, 8, 16, ... or 4096 channels");
   if (setup.input_bytes.size() > 1) check_control_input(setup.input_bytes[1]);
-  check_scatter(setup, bytes / sizeof(Cell));
+  require(transform_channels(setup) <= kMaxTransform, "lower cell_rounds, for at most 262144 channels across the band");
+  [[maybe_unused]] const Scatter scatter(setup, zoom_of(setup, transform_channels(setup)).count);
   initial_corrections(setup);
   orders_of(setup);
 }
 
 Cost cost(const Setup& setup) {
-  return {.round_ns = 1.5 * static_cast<double>(setup.input_bytes[0]),
-          .state_bytes = ring_samples(setup) * sizeof(Sample)};
+  const std::size_t leaving = cell_rounds(setup) > 1 ? zoom_of(setup, transform_channels(setup)).count : 0;
+  return {.round_ns = by_processor(setup, 8, 1, 0.7) * static_cast<double>(setup.input_bytes[0]),
+          .state_bytes = ring_samples(setup) * sizeof(Sample) + leaving * sizeof(Cell)};
 }
 
 }  // namespace
@@ -226,6 +294,10 @@ StageType filter_bank_type() {
       lag_parameter(),
       {"taps", Kind::integer, 4, 1, kMaxTaps},
       time_slices_parameter(),
+      cell_rounds_parameter(),
+      zoom_parameter(),
+      {"known_as", Kind::integer, -1, -1, kMaxInputs - 1},
+      {"gain_channels", Kind::integer, 0, 0, kMaxTransform},
       {"real", Kind::boolean, false},
       // Gains up to 9% of the flux with 4 channels, and nothing worth its time with many. `correlator` turns it on
       // where 2% could be lost. See journal/bugs/366-few-channels-lose-flux.md.
@@ -242,7 +314,7 @@ StageType filter_bank_type() {
           .params = Observation::parameters(Schedule::parameters(own)),
           .check = check,
           .cost = cost,
-          .make = make<RoundByRound<FilterBank>>,
+          .make = make<FilterBank>,
           .most_rounds = kMostRounds};
 }
 

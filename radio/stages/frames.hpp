@@ -26,9 +26,10 @@ inline constexpr double kNominalRms = 16;
 inline constexpr double kNominalPower = 2 * kNominalRms * kNominalRms;
 
 inline constexpr std::size_t kMaxInputs = 2048;
-inline constexpr std::size_t kMaxChannels = 4096;
+inline constexpr std::size_t kMaxChannels = 32768;
 
 // Every round yields this many spectra, so an antenna's frame is 16 samples for each channel: 4 KB for 128 channels.
+// With more channels than that, the 16 spectra take several rounds; a stage of your own never sees those.
 inline constexpr std::size_t kSpectraPerRound = 16;
 
 // One channel of one input for one round. After the filter bank, a frame is Cell[channels][inputs].

@@ -10,6 +10,11 @@ namespace {
 constexpr std::uint32_t kCarrySpectra = 1 << 16;
 static_assert(std::int64_t{kCarrySpectra} * 2 * 127 * 127 <= INT32_MAX && kCarrySpectra % kBatchSpectra == 0);
 
+// A small array's sums stay in the cache, and its engine may have thousands of channels.
+constexpr std::size_t kSmallArray = 64;
+
+std::size_t batches_at_once(std::size_t inputs) { return inputs <= 1024 ? 2 : kMostBatches; }
+
 bool reaches_minimum(const Series& series) {
   std::uint8_t found = 0;  // No early exit, so that the loop is vectorised.
   for (const std::byte part : std::as_bytes(std::span(series))) found |= part == std::byte{0x80};
@@ -45,18 +50,42 @@ Integrator::Integrator(std::size_t inputs)
   std::size_t tiles = 0;
   for (std::size_t strip = 0; strip < batch_.size(); strip += kTileInputs) tiles += batch_.size() - strip;
   tiles_.resize(tiles);
-  bad_.reserve(inputs);
+  waiting_ = {.inputs = batch_.size(), .room = batches_at_once(inputs)};
 }
 
-void Integrator::add_batch() {
+void Integrator::add_batch(std::size_t spectra) {
   if (spectra_ != 0 && spectra_ % kCarrySpectra == 0) carry();
+  if (spectra < kBatchSpectra) {
+    for (Series& series : batch_) std::ranges::fill(std::span(series).subspan(spectra), Sample{});
+  }
   take_out_bad_spectra();
-  kernels_.cross_multiply(batch_, tiles_.data());
-  spectra_ += kBatchSpectra;
+  spectra_ += spectra;
+  if (batch_.size() <= kSmallArray) {
+    FactorLine lines[kSmallArray * kMostFactorBytes / sizeof(FactorLine)];
+    const bool are_small = kernels_.split(batch_, {lines, batch_.size(), 1, 0});
+    return kernels_.cross_multiply({lines, batch_.size(), 1, 1, are_small}, tiles_.data());
+  }
+  lines_.resize(waiting_.room * batch_.size() * kernels_.factor_bytes / sizeof(FactorLine));
+  waiting_.lines = lines_.data();
+  waiting_.are_small &= kernels_.split(batch_, waiting_);
+  if (++waiting_.batches == waiting_.room) multiply();
+}
+
+void Integrator::multiply() {
+  if (waiting_.batches > 0) kernels_.cross_multiply(waiting_, tiles_.data());
+  waiting_.batches = 0;
+  waiting_.are_small = true;
+}
+
+// The sums are exact, so it does not show when they were made, and a checkpoint fits any kernels.
+void Integrator::state(State& state) {
+  multiply();
+  state(batch_, tiles_, carried_, both_bad_, saturated_, spectra_);
 }
 
 // Zeroes them and counts them. Only pairs of inputs that both have some cost any time.
 void Integrator::take_out_bad_spectra() {
+  if (!kernels_.reaches_limits({batch_[0].data(), inputs_ * kBatchSpectra})) return;
   bad_.clear();
   for (std::size_t input = 0; input < inputs_; ++input) {
     if (reaches_minimum(batch_[input])) bad_.push_back(take_out(input, batch_[input], saturated_[input]));
@@ -68,6 +97,7 @@ void Integrator::take_out_bad_spectra() {
 
 template <class Visit>
 void Integrator::drain_tiles(Visit visit) {
+  multiply();
   Tile* tile = tiles_.data();
   for (std::size_t strip = 0; strip < batch_.size(); strip += kTileInputs) {
     for (std::size_t second = strip; second < batch_.size(); ++second, ++tile) {
@@ -87,14 +117,16 @@ void Integrator::carry() {
   });
 }
 
-void Integrator::finish(std::span<Visibility> baselines, std::span<std::uint32_t> saturated) {
+template <class Baseline, class Count>
+void Integrator::finish_as(std::span<Baseline> baselines, std::span<Count> saturated) {
+  using Part = decltype(Baseline::re);
   const auto bad = [&](std::size_t first, std::size_t second) {
     return both_bad_.empty() ? 0 : both_bad_[baseline_index(first, second)];
   };
   drain_tiles([&](std::size_t first, std::size_t second, Sum sum) {
     const std::size_t baseline = baseline_index(first, second);
     const Sum earlier = carried_.empty() ? Sum{} : carried_[baseline];
-    baselines[baseline] = {static_cast<float>(earlier.re + sum.re), static_cast<float>(earlier.im + sum.im),
+    baselines[baseline] = {static_cast<Part>(earlier.re + sum.re), static_cast<Part>(earlier.im + sum.im),
                            spectra_ - bad(first, first) - bad(second, second) + bad(first, second)};
   });
   carried_.clear();
@@ -102,6 +134,14 @@ void Integrator::finish(std::span<Visibility> baselines, std::span<std::uint32_t
   std::ranges::copy(saturated_, saturated.begin());
   std::ranges::fill(saturated_, 0);
   spectra_ = 0;
+}
+
+void Integrator::finish(std::span<Visibility> baselines, std::span<std::uint32_t> saturated) {
+  finish_as(baselines, saturated);
+}
+
+void Integrator::finish(std::span<ExactVisibility> baselines, std::span<std::int64_t> saturated) {
+  finish_as(baselines, saturated);
 }
 
 }  // namespace tidelock::radio

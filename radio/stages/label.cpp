@@ -2,8 +2,8 @@
 //
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
-//   params  those of a Schedule; `lag`; `design` and `graph_checksum`, for the Label; `control`; `orders`: see
-//   orders.hpp; `settling`, the
+//   params  those of a Schedule; `lag`; `cell_rounds`; `design` and `graph_checksum`, for the Label; `control`;
+//   `orders`: see orders.hpp; `settling`, the
 //           rounds that it takes to fill a new filter bank's ring; and, only for those
 //           who read the graph, `polarisations`, `mount`, `telescope`, `dish` or each antenna's `dishes`, in metres,
 //           `feed_angles`, in degrees, the round at which the delay model `expires`, and the attendant's
@@ -12,6 +12,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "radio/stages/cells.hpp"
 #include "radio/stages/orders.hpp"
 #include "radio/stages/radio.hpp"
 #include "radio/stages/round_by_round.hpp"
@@ -27,6 +28,7 @@ class Labeller : public Stage {
  public:
   explicit Labeller(const Setup& setup)
       : lag_(setup.get("lag")),
+        late_(cell_rounds(setup) - 1),
         integration_(setup.get("integration")),
         settling_(setup.params.contains("settling") ? setup.get("settling") : 0),
         engines_(count_engines(setup)),
@@ -67,6 +69,8 @@ class Labeller : public Stage {
       history_.receive(frame.as<ControlFrame>()[0], round);
     }
     if (settled_at_ == kUnknown) settled_at_ = round == 0 ? 0 : round + settling_;
+    if (round < late_) return;
+    round -= late_;
     if (round % integration_ == 0) label_.scan = summing_;
     summing_ = schedule_.at(round);
     // In a replay that starts late, such an integration lacks samples that it would have had from round 0.
@@ -77,6 +81,7 @@ class Labeller : public Stage {
   static constexpr Round kMark = Round{1} << 63;
 
   const Round lag_;
+  const Round late_;  // By which the engines are behind the control feed. It is less than an integration.
   const Round integration_;
   const Round settling_;
   const std::size_t engines_;
@@ -89,6 +94,7 @@ class Labeller : public Stage {
 
 void check(const Setup& setup) {
   scans_of(setup);
+  cell_rounds(setup);
   orders_of(setup);
   const double lead = setup.get<double>("lead");
   const double silent = setup.get<double>("flag_silent");
@@ -110,6 +116,7 @@ StageType label_type() {
           .inputs = {1},
           .ports = {1},
           .params = Schedule::parameters({lag_parameter(),
+                                          cell_rounds_parameter(),
                                           orders_parameter(),
                                           {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
                                           {"graph_checksum", Kind::integer, 0, 0, UINT32_MAX},

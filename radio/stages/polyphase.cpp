@@ -84,31 +84,34 @@ double noise_bandwidth(std::size_t taps) {
 }
 
 Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
-    : channels_(channels), taps_(taps), real_(real), reversed_(channels), scratch_(channels) {
+    : channels_(channels),
+      taps_(taps),
+      real_(real),
+      plan_(channels, kernels_.largest_radix),
+      window_(divide_up(2 * channels, kLineParts) * taps),
+      scratch_(plan_.exits.back() + 1) {
   shift_window(0);
-  for (std::size_t point = 0; point < channels; ++point) {
-    twiddles_.push_back(narrowed(phasor(-0.5 * static_cast<double>(point) / static_cast<double>(channels))));
-    reversed_[point] = static_cast<std::uint16_t>(reversed_[point / 2] / 2 + point % 2 * (channels / 2));
-  }
 }
 
 void Polyphase::shift_window(double samples) {
   const std::size_t per_sample = real_ ? 2 : 1;
   const auto scale = static_cast<double>(per_sample);
   const std::vector<double> weights = windowed_sinc(per_sample * taps_ * channels_, taps_, scale, scale * samples);
-  window_.clear();
-  for (std::size_t point = 0; point < channels_; ++point) {
+  for (std::size_t part = 0; part < 2 * channels_; ++part) {
     for (std::size_t tap = 0; tap < taps_; ++tap) {
-      const std::size_t n = per_sample * (tap * channels_ + point);
-      window_.push_back({static_cast<float>(weights[n]), static_cast<float>(weights[n + per_sample - 1])});
+      const double weight = weights[(tap * 2 * channels_ + part) * per_sample / 2];
+      window_[part / kLineParts * taps_ + tap].weights[part % kLineParts] = static_cast<float>(weight);
     }
   }
 }
 
-void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe,
-                           std::span<Cell> cells) {
-  kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), twiddles_.data(), reversed_.data(),
-                       gains.data(), fringe, scratch_.data(), cells.data()});
+void Polyphase::channelise(std::span<const Sample> samples, std::size_t first, std::span<const Complex> gains,
+                           const FringeTurns* fringe, std::span<Cell> cells) {
+  const bool is_doubtful = kernels_.reaches_limits(samples);  // First, since it brings them into the cache in order.
+  kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), plan_.passes, plan_.entries.data(),
+                       plan_.exits.data(), plan_.half_turn.data(), scratch_.data(), first, gains.data(), fringe,
+                       cells});
+  if (!is_doubtful) return;
   if (overloaded(samples)) {
     for (Cell& cell : cells) cell.fill(kSaturated);
   }

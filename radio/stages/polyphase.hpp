@@ -2,7 +2,7 @@
 // White noise comes out as large as it went in.
 #pragma once
 
-#include "radio/stages/kernels/kernels.hpp"
+#include "radio/stages/fft_plan.hpp"
 
 namespace tidelock::radio {
 
@@ -18,7 +18,7 @@ class Polyphase {
  public:
   Polyphase(std::size_t channels, std::size_t taps, bool real);
 
-  // How many samples one round's spectra are made from. Rounds overlap by all but one tap.
+  // How many samples a cell's spectra are made from. Cells overlap by all but one tap.
   std::size_t span() const { return (taps_ - 1 + kSpectraPerRound) * channels_; }
   // In bandwidths from the frequency that the receiver mixes down to 0.
   double first_channel() const { return real_ ? 0 : -0.5; }
@@ -27,8 +27,9 @@ class Polyphase {
   void shift_window(double samples);
 
   // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
-  void channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe,
-                  std::span<Cell> cells);
+  // It makes a cell for each channel from `first` on. After the samples there are kLineParts more that can be read.
+  void channelise(std::span<const Sample> samples, std::size_t first, std::span<const Complex> gains,
+                  const FringeTurns* fringe, std::span<Cell> cells);
 
  private:
   void spread_flags(std::span<const Sample> samples, std::span<Cell> cells) const;
@@ -37,10 +38,9 @@ class Polyphase {
   std::size_t channels_;
   std::size_t taps_;
   bool real_;
-  std::vector<Complex> window_;
-  std::vector<Complex> twiddles_;
-  std::vector<std::uint16_t> reversed_;
-  std::vector<ChannelScratch> scratch_;
+  FftPlan plan_;
+  std::vector<WindowLine> window_;
+  std::vector<PointScratch> scratch_;
 };
 
 }  // namespace tidelock::radio

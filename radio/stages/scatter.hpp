@@ -1,51 +1,36 @@
 // Deals one input's spectra out to ports, so that each engine gets its share and no more.
 //
-// Each port takes the next channels, as many as its frame holds. After the last channel comes the first again, so a
-// port may also have them all. With several time slices, that many ports in a row share the same channels, and each
-// takes the next few spectra of the round.
+// Each port takes the next channels, as many as its frames hold while a cell lasts. After the last channel comes the
+// first again, so a port may also have them all. With several time slices, that many ports in a row share the same
+// channels, and each takes the next few spectra of the cell.
 #pragma once
-
-#include <cstring>
 
 #include "radio/stages/cells.hpp"
 
 namespace tidelock::radio {
 
-// A size that the compiler knows makes each copy one instruction.
-template <std::size_t kSlices>
-void scatter_slices(std::span<const Cell> cells, std::span<const PortFrame> ports) {
-  constexpr std::size_t kSpectra = kSpectraPerRound / kSlices;
-  constexpr std::size_t kBytes = kSpectra * sizeof(Sample);
-  for (std::size_t first = 0; !ports.empty(); ports = ports.subspan(kSlices)) {
-    const std::size_t count = ports[0].size / kBytes;
-    for (std::size_t slice = 0; slice < kSlices; ++slice) {
-      std::byte* to = ports[slice].data;
-      for (const Cell& cell : cells.subspan(first, count)) {
-        std::memcpy(to, &cell[slice * kSpectra], kBytes);
-        to += kBytes;
-      }
-    }
-    first = first + count == cells.size() ? 0 : first + count;
-  }
-}
+class Scatter {
+ public:
+  Scatter(const Setup& setup, std::size_t channels);  // Refuses, as StageType::check does, ports that do not fit.
 
-inline void scatter(std::span<const Cell> cells, std::size_t slices, std::span<const PortFrame> ports) {
-  with_time_slices(slices, [&](auto known) { scatter_slices<known>(cells, ports); });
-}
+  // Fills `rounds` frames of each port, from the step's frame `first` on. The cells are those of each round in turn.
+  void deal_rounds(std::span<const Cell> cells, const Step& step, std::size_t first, std::size_t rounds) const;
+  // The same for cells that last several rounds, of which `past` have been dealt already.
+  void deal_part(std::span<const Cell> cells, std::size_t past, const Step& step, std::size_t first,
+                 std::size_t rounds) const;
 
-inline void check_scatter(const Setup& setup, std::size_t channels) {
-  const std::size_t slices = time_slices(setup);
-  const std::size_t channel_bytes = sizeof(Cell) / slices;
-  const std::vector<std::size_t>& ports = setup.port_bytes;
-  require(ports.size() % slices == 0, "give it a port for each time slice of each range of channels");
-  std::size_t taken = 0;
-  for (std::size_t port = 0; port < ports.size() && taken <= channels; ++port) {
-    require(ports[port] % channel_bytes == 0 && ports[port] == ports[port - port % slices],
-            "give each port whole channels, of " + std::to_string(channel_bytes) + " bytes each");
-    if (port % slices == 0) taken = taken % channels + ports[port] / channel_bytes;
-  }
-  require(taken == channels,
-          "make its ports' frames add up to its input's, " + std::to_string(channels * sizeof(Cell)) + " bytes");
-}
+ private:
+  struct Band {
+    std::size_t first_channel = 0;
+    std::size_t width = 0;  // In each round.
+  };
+
+  template <class Source>
+  void deal(const Step& step, std::size_t first, std::size_t rounds, Source source) const;
+
+  std::size_t channels_;
+  std::size_t slices_;
+  std::vector<Band> bands_;
+};
 
 }  // namespace tidelock::radio

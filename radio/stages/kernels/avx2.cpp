@@ -17,60 +17,69 @@ namespace {
 constexpr std::uint32_t kLanes = 8;
 #include "radio/stages/kernels/lanes.inl"
 
-// vpmaddwd multiplies pairs of 16-bit numbers and adds each pair up. Against a broadcast (a.re, a.im), a lane holding
-// (b.re, b.im) yields the real part of a * conj(b), and one holding (-b.im, b.re) the imaginary part.
-struct alignas(32) Columns {
-  std::array<std::int16_t, 2> for_re[kTileInputs];
-  std::array<std::int16_t, 2> for_im[kTileInputs];
-};
-constexpr std::size_t kVectors = sizeof(Tile) / sizeof(Ints);
-constexpr std::size_t kRows = 2;  // 8 of the 16 registers hold sums.
+inline Floats load_parts(const std::int8_t* from) {
+  return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128(load<std::int64_t>(from))));
+}
 
-void pack_strip(std::span<const Series> firsts, Columns* panel) {
-  for (std::size_t column = 0; column < kTileInputs; ++column) {
-    for (std::size_t t = 0; t < kBatchSpectra; ++t) {
-      const Sample b = column < firsts.size() ? firsts[column][t] : Sample{};
-      panel[t].for_re[column] = {b.re, b.im};
-      panel[t].for_im[column] = {static_cast<std::int16_t>(-b.im), b.re};
-    }
+[[gnu::always_inline]] inline void transpose(Floats (&rows)[kLanes]) {
+  Floats fours[kLanes];
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < kLanes; i += 4) {
+    const Floats low[] = {_mm256_unpacklo_ps(rows[i], rows[i + 1]), _mm256_unpacklo_ps(rows[i + 2], rows[i + 3])};
+    const Floats high[] = {_mm256_unpackhi_ps(rows[i], rows[i + 1]), _mm256_unpackhi_ps(rows[i + 2], rows[i + 3])};
+    fours[i] = _mm256_shuffle_ps(low[0], low[1], 0x44);
+    fours[i + 1] = _mm256_shuffle_ps(low[0], low[1], 0xEE);
+    fours[i + 2] = _mm256_shuffle_ps(high[0], high[1], 0x44);
+    fours[i + 3] = _mm256_shuffle_ps(high[0], high[1], 0xEE);
+  }
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < 4; ++i) {
+    rows[i] = _mm256_permute2f128_ps(fours[i], fours[i + 4], 0x20);
+    rows[i + 4] = _mm256_permute2f128_ps(fours[i], fours[i + 4], 0x31);
   }
 }
 
-void multiply_rows(const Columns* panel, const Series* seconds, Tile* tiles) {
-  alignas(32) std::int32_t widened[kRows][kBatchSpectra];
-  Ints sums[kRows][kVectors];
-  for (std::size_t row = 0; row < kRows; ++row) {
-    for (std::size_t t = 0; t < kBatchSpectra; t += kLanes) {
-      store(&widened[row][t], _mm256_cvtepi8_epi16(load<__m128i>(&seconds[row][t])));
-    }
-    for (std::size_t v = 0; v < kVectors; ++v) sums[row][v] = load<Ints>(reinterpret_cast<Ints*>(&tiles[row]) + v);
-  }
-  for (std::size_t t = 0; t < kBatchSpectra; ++t) {
-    for (std::size_t row = 0; row < kRows; ++row) {
-      const __m256i a = _mm256_set1_epi32(widened[row][t]);
-      for (std::size_t v = 0; v < kVectors; ++v) {
-        sums[row][v] += reinterpret_cast<Ints>(_mm256_madd_epi16(a, reinterpret_cast<const __m256i*>(&panel[t])[v]));
-      }
-    }
-  }
-  for (std::size_t row = 0; row < kRows; ++row) {
-    for (std::size_t v = 0; v < kVectors; ++v) store(reinterpret_cast<Ints*>(&tiles[row]) + v, sums[row][v]);
-  }
+inline void store_spectra(Sample* to, Complexes value) {
+  const Floats sign = _mm256_set1_ps(-0.0F);
+  const Floats larger = _mm256_max_ps(_mm256_andnot_ps(sign, value.re), _mm256_andnot_ps(sign, value.im));
+  const Words both = (rounded(value.re) & 0xFF) | (rounded(value.im) & 0xFF) << 8;
+  const auto words = reinterpret_cast<__m256i>(larger < 127.5F ? both : Words{} + kSaturatedBits);
+  store(to, _mm_packus_epi32(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1)));
 }
 
-void cross_multiply(std::span<const Series> inputs, Tile* tiles) {
-  Columns panel[kBatchSpectra];
-  for (std::size_t strip = 0; strip < inputs.size(); strip += kTileInputs) {
-    pack_strip(inputs.subspan(strip), panel);
-    for (std::size_t second = strip; second < inputs.size(); second += kRows, tiles += kRows) {
-      multiply_rows(panel, &inputs[second], tiles);
-    }
-  }
+#include "radio/stages/kernels/filter.inl"
+
+// vpmaddwd multiplies pairs of 16-bit numbers and adds each pair up.
+using Part = std::int16_t;
+using Parts = Part __attribute__((vector_size(32)));
+constexpr std::uint32_t kBias = 0;
+constexpr std::size_t kRows = 4;
+
+inline std::array<Parts, 2> split_samples(const Sample* from, Words& /*overflows*/) {
+  return {reinterpret_cast<Parts>(_mm256_slli_epi16(load<__m256i>(from), 8)) >> 8, load<Parts>(from) >> 8};
 }
+
+inline Words add_products(Words sum, Words row, Words column) {
+  sum += reinterpret_cast<Words>(_mm256_madd_epi16(reinterpret_cast<__m256i>(row), reinterpret_cast<__m256i>(column)));
+  asm("" : "+x"(sum));  // Or the compiler regroups the additions, and runs out of registers.
+  return sum;
+}
+
+#include "radio/stages/kernels/engine.inl"
 
 }  // namespace
 
-const Kernels kAvx2Kernels = {"avx2", channelise, cross_multiply, count_both_bad, make_noise, add_filtered, digitise};
+const Kernels kAvx2Kernels = {"avx2",
+                              4,
+                              sizeof(Group) / kInputMultiple,
+                              channelise,
+                              reaches_limits,
+                              split,
+                              cross_multiply,
+                              count_both_bad,
+                              make_noise,
+                              add_filtered,
+                              digitise};
 
 }  // namespace tidelock::radio
 

@@ -22,9 +22,23 @@ constexpr Complex narrowed(Phasor value) { return {static_cast<float>(value.re),
 
 inline constexpr std::size_t kMaxTaps = 16;
 
-struct alignas(64) ChannelScratch {
+// One point of a transform, in as many spectra as any kernels make at once.
+struct alignas(64) PointScratch {
   float spectra[2][kSpectraPerRound];
-  Sample history[kMaxTaps + kSpectraPerRound];
+};
+
+// One tap's weights for some samples in a row: one for each part.
+inline constexpr std::size_t kLineParts = 16;
+struct alignas(64) WindowLine {
+  float weights[kLineParts];
+};
+
+// Joins `radix` transforms of `length` points, which lie `stride` apart, into one.
+struct FftPass {
+  std::size_t radix = 0;
+  std::size_t length = 0;
+  std::size_t stride = 0;
+  const Complex* twiddles = nullptr;  // [length][radix - 1]: one for the first step of radix 2, two for the next, ...
 };
 
 // What a fast fringe adds to the gains, for each spectrum of a round: real parts, then imaginary.
@@ -37,17 +51,19 @@ struct Channelise {
   std::size_t channels = 0;
   std::size_t taps = 0;
   bool real = false;
-  const Sample* samples = nullptr;          // [taps - 1 + kSpectraPerRound][channels]
-  const Complex* window = nullptr;          // [channels][taps]: one weight for each part of a sample.
-  const Complex* twiddles = nullptr;        // [channels]: half a turn, clockwise.
-  const std::uint16_t* reversed = nullptr;  // [channels]: each index with its bits in reverse order.
-  const Complex* gains = nullptr;           // [channels]
-  const FringeTurns* fringe = nullptr;      // If there are any.
-  ChannelScratch* scratch = nullptr;        // [channels]
-  Cell* cells = nullptr;                    // [channels], in order of frequency: the result, or kSaturated.
+  const Sample* samples = nullptr;     // [taps - 1 + kSpectraPerRound][channels], and kLineParts more that can be read.
+  const WindowLine* window = nullptr;  // [2 * channels / kLineParts][taps]
+  std::span<const FftPass> passes;
+  const std::uint32_t* entries = nullptr;  // [channels]: where in the scratch each point goes,
+  const std::uint32_t* exits = nullptr;    // and where each bin comes out.
+  const Complex* half_turn = nullptr;      // [channels], clockwise.
+  PointScratch* scratch = nullptr;
+  std::size_t first_channel = 0;  // Of those that are wanted, in order of frequency. The rest is of those.
+  const Complex* gains = nullptr;
+  const FringeTurns* fringe = nullptr;  // If there are any.
+  std::span<Cell> cells;                // The result, or kSaturated.
 };
 
-// A large array's sums fill a core's second-level cache, so each visit to them adds several rounds.
 inline constexpr std::size_t kBatchRounds = 8;
 inline constexpr std::size_t kBatchSpectra = kBatchRounds * kSpectraPerRound;
 struct alignas(64) Series : std::array<Sample, kBatchSpectra> {};
@@ -59,6 +75,25 @@ inline constexpr std::size_t kInputMultiple = 8;
 struct alignas(64) Tile {
   std::int32_t re[kTileInputs];
   std::int32_t im[kTileInputs];
+};
+
+constexpr std::size_t tile_index(std::size_t inputs, std::size_t strip, std::size_t second) {
+  return strip * inputs + second - kTileInputs * baseline_count(strip);
+}
+
+// Batches that wait to be multiplied, in whatever form suits the kernels. A large array's sums overflow a core's
+// second-level cache, so each visit to them adds several.
+inline constexpr std::size_t kMostBatches = 8;
+inline constexpr std::size_t kMostFactorBytes = 3 * sizeof(Series);
+struct alignas(64) FactorLine {
+  std::uint32_t words[16];
+};
+struct Factors {
+  FactorLine* lines = nullptr;  // Kernels::factor_bytes for each input and each batch that there is room for.
+  std::size_t inputs = 0;       // A multiple of kInputMultiple.
+  std::size_t room = 0;
+  std::size_t batches = 0;
+  bool are_small = true;  // All of them, by the word of Kernels::split.
 };
 
 // A bit for each spectrum of a batch in which an input was not good. The order of the bits is the same for all inputs.
@@ -89,9 +124,13 @@ struct TurningGain {
 // Every `count` is a multiple of kBlockSamples.
 struct Kernels {
   std::string_view name;
+  std::size_t largest_radix;  // That the registers hold.
+  std::size_t factor_bytes;
   void (*channelise)(const Channelise& job);
-  // Adds to a triangle of tiles. There is a multiple of kInputMultiple inputs, and no part of a sample is -128.
-  void (*cross_multiply)(std::span<const Series> inputs, Tile* tiles);
+  bool (*reaches_limits)(std::span<const Sample> samples);  // Whether any part is 127, -127 or -128.
+  // Writes the next batch of factors, and says if they are small enough for a shorter way. No part of a sample is -128.
+  bool (*split)(std::span<const Series> inputs, const Factors& factors);
+  void (*cross_multiply)(const Factors& factors, Tile* tiles);  // Adds to a triangle of tiles.
   // Adds to each baseline's count the spectra that are bad in both its inputs. `inputs` is in order.
   void (*count_both_bad)(std::span<const BadSpectra> inputs, std::uint32_t* counts);
   // Values `first` and on of the stream that `key` names, times `scale`.
@@ -105,9 +144,8 @@ extern const Kernels kScalarKernels;
 extern const Kernels kAvx2Kernels;
 extern const Kernels kAvx512Kernels;
 
-// Those that this CPU can run, slowest first.
+// Those that this_processor() can run, slowest first.
 std::vector<const Kernels*> usable_kernels();
-// The fastest, or those that the environment variable TIDELOCK_KERNELS names.
-const Kernels& chosen_kernels();
+const Kernels& chosen_kernels();  // The fastest of those.
 
 }  // namespace tidelock::radio

@@ -32,110 +32,20 @@ Complexes times(Complexes a, OneOrMany b) {
 
 inline Complexes load_planes(const float* re, const float* im) { return {load<Floats>(re), load<Floats>(im)}; }
 
-inline Complexes load_samples(const Sample* from) {
-  const Ints both = __builtin_convertvector(load<Samples>(from), Ints);
-  return {__builtin_convertvector(both << 24 >> 24, Floats), __builtin_convertvector(both >> 8, Floats)};
-}
+constexpr std::uint32_t kSaturatedBits = __builtin_bit_cast(std::uint16_t, kSaturated);
 
-inline Ints round_to_byte(Floats value) {
+// Adding 1.5 * 2^23 rounds to the nearest integer, and leaves it in the low bits.
+inline Words rounded(Floats value) { return reinterpret_cast<Words>(value + 12582912.0F); }
+
+inline Words round_to_byte(Floats value) {
   const Floats limit = Floats{} + 127.0F;
   value = value < limit ? value : limit;
   value = value > -limit ? value : -limit;
-  // Adding 1.5 * 2^23 rounds to the nearest integer, and leaves it in the low bits.
-  return reinterpret_cast<Ints>(value + 12582912.0F) & 0xFF;
+  return rounded(value) & 0xFF;
 }
 
 inline void store_samples(Sample* to, Complexes value) {
   store(to, __builtin_convertvector(round_to_byte(value.re) | round_to_byte(value.im) << 8, Samples));
-}
-
-inline void store_spectra(Sample* to, Complexes value) {
-  const Floats limit = Floats{} + 127.5F;
-  const Ints fits = (value.re < limit) & (value.re > -limit) & (value.im < limit) & (value.im > -limit);
-  // Adding 1.5 * 2^23 rounds, as above.
-  const Ints re = reinterpret_cast<Ints>(value.re + 12582912.0F);
-  const Ints im = reinterpret_cast<Ints>(value.im + 12582912.0F);
-  const Ints both = (re & 0xFF) | (im & 0xFF) << 8;
-  store(to, __builtin_convertvector(fits ? both : Ints{} + __builtin_bit_cast(std::uint16_t, kSaturated), Samples));
-}
-
-// The filter bank. Each lane works on a spectrum of its own, so the FFT needs no shuffles.
-
-inline Complexes get(const ChannelScratch& from) { return load_planes(from.spectra[0], from.spectra[1]); }
-
-inline void put(ChannelScratch& to, Complexes value) {
-  store(to.spectra[0], value.re);
-  store(to.spectra[1], value.im);
-}
-
-inline void fold_taps(const Channelise job, std::size_t spectrum) {
-  for (std::size_t point = 0; point < job.channels; ++point) {
-    Complexes sum = {};
-    for (std::size_t tap = 0; tap < job.taps; ++tap) {
-      const Complexes sample = load_samples(&job.scratch[point].history[spectrum + tap]);
-      const Complex weight = job.window[point * job.taps + tap];
-      sum = plus(sum, {sample.re * weight.re, sample.im * weight.im});
-    }
-    put(job.scratch[job.reversed[point]], sum);
-  }
-}
-
-// Radix 2, decimation in time, in place.
-inline void transform(const Channelise job) {
-  for (std::size_t half = 1, stride = job.channels; half < job.channels; half *= 2, stride /= 2) {
-    for (std::size_t k = 0; k < half; ++k) {
-      const Complex twiddle = job.twiddles[k * stride];
-      for (std::size_t low = k; low < job.channels; low += 2 * half) {
-        const Complexes even = get(job.scratch[low]);
-        const Complexes odd = times(get(job.scratch[low + half]), twiddle);
-        put(job.scratch[low], plus(even, odd));
-        put(job.scratch[low + half], minus(even, odd));
-      }
-    }
-  }
-}
-
-// Real voltages went in as the two parts of one complex signal. Symmetry tells their transforms apart again.
-inline Complexes real_channel(const Channelise& job, std::size_t channel) {
-  const Complexes up = get(job.scratch[channel]);
-  const Complexes down = get(job.scratch[(job.channels - channel) & (job.channels - 1)]);
-  const Complexes even = {(up.re + down.re) * 0.5F, (up.im - down.im) * 0.5F};
-  const Complexes odd = {(up.im + down.im) * 0.5F, (down.re - up.re) * 0.5F};
-  return plus(even, times(odd, job.twiddles[channel]));
-}
-
-inline Complexes with_gain(const Channelise& job, std::size_t channel) {
-  const Complexes value = job.real ? real_channel(job, channel) : get(job.scratch[channel ^ (job.channels / 2)]);
-  return times(value, job.gains[channel]);
-}
-
-inline void store_turned(const Channelise job, std::size_t spectrum) {
-  Complexes turn = load_planes(&job.fringe->first[0][spectrum], &job.fringe->first[1][spectrum]);
-  const Complexes step = load_planes(&job.fringe->step[0][spectrum], &job.fringe->step[1][spectrum]);
-  for (std::size_t channel = 0; channel < job.channels; ++channel, turn = times(turn, step)) {
-    store_spectra(&job.cells[channel][spectrum], times(with_gain(job, channel), turn));
-  }
-}
-
-inline void channelise(const Channelise& shared_job) {
-  const Channelise job = shared_job;  // A copy cannot be aliased by the stores below, so it stays in registers.
-  for (std::size_t row = 0; row < job.taps - 1 + kSpectraPerRound; ++row) {
-#pragma GCC unroll 8
-    for (std::size_t point = 0; point < job.channels; ++point) {
-      job.scratch[point].history[row] = job.samples[row * job.channels + point];
-    }
-  }
-  for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; spectrum += kLanes) {
-    fold_taps(job, spectrum);
-    transform(job);
-    if (job.fringe != nullptr) {
-      store_turned(job, spectrum);
-      continue;
-    }
-    for (std::size_t channel = 0; channel < job.channels; ++channel) {
-      store_spectra(&job.cells[channel][spectrum], with_gain(job, channel));
-    }
-  }
 }
 
 // The engines.

@@ -9,7 +9,28 @@ namespace {
 constexpr std::uint32_t kLanes = 1;
 #include "radio/stages/kernels/lanes.inl"
 
-void cross_multiply(std::span<const Series> inputs, Tile* tile) {
+Floats load_parts(const std::int8_t* from) { return Floats{static_cast<float>(*from)}; }
+void transpose(Floats (&/*rows*/)[kLanes]) {}
+
+void store_spectra(Sample* to, Complexes value) {
+  const Floats limit = Floats{} + 127.5F;
+  const Ints fits = (value.re < limit) & (value.re > -limit) & (value.im < limit) & (value.im > -limit);
+  const Words both = (rounded(value.re) & 0xFF) | (rounded(value.im) & 0xFF) << 8;
+  store(to, __builtin_convertvector(fits ? both : Words{} + kSaturatedBits, Samples));
+}
+
+#include "radio/stages/kernels/filter.inl"
+
+std::span<Series> batch_of(const Factors& factors, std::size_t batch) {
+  return {reinterpret_cast<Series*>(factors.lines) + batch * factors.inputs, factors.inputs};
+}
+
+bool split(std::span<const Series> inputs, const Factors& factors) {
+  std::memcpy(batch_of(factors, factors.batches).data(), inputs.data(), inputs.size_bytes());
+  return false;
+}
+
+void multiply_batch(std::span<const Series> inputs, Tile* tile) {
   for (std::size_t strip = 0; strip < inputs.size(); strip += kTileInputs) {
     for (std::size_t second = strip; second < inputs.size(); ++second, ++tile) {
       for (std::size_t column = 0; column < kTileInputs && strip + column < inputs.size(); ++column) {
@@ -28,9 +49,14 @@ void cross_multiply(std::span<const Series> inputs, Tile* tile) {
   }
 }
 
+void cross_multiply(const Factors& factors, Tile* tiles) {
+  for (std::size_t batch = 0; batch < factors.batches; ++batch) multiply_batch(batch_of(factors, batch), tiles);
+}
+
 }  // namespace
 
-const Kernels kScalarKernels = {"scalar",   channelise,   cross_multiply, count_both_bad,
-                                make_noise, add_filtered, digitise};
+const Kernels kScalarKernels = {
+    "scalar",       4,          sizeof(Series), channelise, reaches_limits, split, cross_multiply,
+    count_both_bad, make_noise, add_filtered,   digitise};
 
 }  // namespace tidelock::radio

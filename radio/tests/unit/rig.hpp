@@ -13,7 +13,7 @@ using Params = std::map<std::string, Value>;
 
 class Rig {
  public:
-  Rig(const StageType& type, Setup setup) {
+  Rig(const StageType& type, Setup setup, std::size_t rounds = 1) : rounds_(rounds) {
     for (const Parameter& parameter : type.params) {
       if (parameter.fallback) setup.params.emplace(parameter.name, *parameter.fallback);
     }
@@ -23,15 +23,19 @@ class Rig {
     for (const std::size_t bytes : setup.port_bytes) ports_.push_back({allocate(bytes), bytes});
   }
 
+  // These two have the frames of all the rounds of a step.
   template <class T>
   std::span<T> input(std::size_t index = 0) {
-    return PortFrame{const_cast<std::byte*>(inputs_[index].data), inputs_[index].size}.as<T>();
+    return PortFrame{const_cast<std::byte*>(inputs_[index].data), rounds_ * inputs_[index].size}.as<T>();
   }
   template <class T>
   std::span<T> port(std::size_t index = 0) {
-    return ports_[index].as<T>();
+    return PortFrame{ports_[index].data, rounds_ * ports_[index].size}.as<T>();
   }
-  void step() { stage_->step({round++, inputs_, ports_}); }
+  void step() {
+    stage_->step({round, inputs_, ports_, rounds_});
+    round += rounds_;
+  }
   Stage& stage() { return *stage_; }
 
   Round round = 0;
@@ -40,8 +44,11 @@ class Rig {
   struct alignas(64) Line {
     std::byte bytes[64];
   };
-  std::byte* allocate(std::size_t bytes) { return memory_.emplace_back(divide_up(bytes, sizeof(Line))).front().bytes; }
+  std::byte* allocate(std::size_t bytes) {
+    return memory_.emplace_back(divide_up(rounds_ * bytes, sizeof(Line))).front().bytes;
+  }
 
+  std::size_t rounds_;
   std::unique_ptr<Stage> stage_;
   std::vector<std::vector<Line>> memory_;
   std::vector<InputFrame> inputs_;

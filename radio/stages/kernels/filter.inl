@@ -1,0 +1,143 @@
+// The filter bank's loops. Each lane works on a spectrum of its own, so the FFT needs no shuffles. Whoever includes
+// this has defined load_parts(), transpose() and store_spectra().
+//
+// The arithmetic is that of radix 2, decimation in time, however many of its steps a pass keeps in registers. Only
+// products with 1 and -i are left out, which can change nothing but the sign of a zero.
+
+// The taps are folded while the lanes are still neighbouring parts of one spectrum, as they lie in memory.
+template <std::size_t kTaps>  // Or 0 for any number.
+void fold_taps(const Channelise& job, std::size_t spectrum) {
+  const std::size_t taps = kTaps != 0 ? kTaps : job.taps;
+  const std::size_t parts = 2 * job.channels;
+  const auto* first = reinterpret_cast<const std::int8_t*>(job.samples) + spectrum * parts;
+  auto* scratch = reinterpret_cast<Floats*>(job.scratch);
+  for (std::size_t part = 0; part < parts; part += kLanes) {
+    const WindowLine* lines = job.window + part / kLineParts * taps;
+    const auto weight = [&](std::size_t tap) { return load<Floats>(&lines[tap].weights[part % kLineParts]); };
+    Floats rows[kLanes];
+    Floats sums[kLanes];
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      rows[lane] = load_parts(first + lane * parts + part);
+      sums[lane] = rows[lane] * weight(0);
+    }
+#pragma GCC unroll 3
+    for (std::size_t tap = 1; tap < taps; ++tap) {
+#pragma GCC unroll 16
+      for (std::size_t lane = 0; lane < kLanes; ++lane) {
+        rows[lane] = lane + 1 < kLanes ? rows[lane + 1] : load_parts(first + (lane + tap) * parts + part);
+        sums[lane] += rows[lane] * weight(tap);
+      }
+    }
+    transpose(sums);
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      if (lane < 8 || lane < parts) scratch[2 * job.entries[(part + lane) / 2] + (part + lane) % 2] = sums[lane];
+    }
+  }
+}
+
+// The butterflies of one step, among points that are in registers.
+template <bool kFirst, std::size_t kHalf, std::size_t kRadix>
+[[gnu::always_inline]] inline void join(Complexes (&points)[kRadix], const Complex* twiddles) {
+#pragma GCC unroll 16
+  for (std::size_t pair = 0; pair < kRadix / 2; ++pair) {
+    const std::size_t k = pair % kHalf;
+    const std::size_t low = 2 * (pair - k) + k;
+    const Complexes even = points[low];
+    Complexes odd = points[low + kHalf];
+    if (kFirst && 2 * k == kHalf) {
+      odd = {odd.im, -odd.re};
+    } else if (!kFirst || k != 0) {
+      odd = times(odd, twiddles[kHalf - 1 + k]);
+    }
+    points[low] = plus(even, odd);
+    points[low + kHalf] = minus(even, odd);
+  }
+  if constexpr (2 * kHalf < kRadix) join<kFirst, 2 * kHalf>(points, twiddles);
+}
+
+// Makes `count` transforms, which lie `apart`.
+template <bool kFirst, std::size_t kRadix>
+void run_pass(const FftPass pass, const std::uint32_t* exits, Complexes* at, std::size_t count, std::size_t apart) {
+  const std::size_t stride = kFirst ? 1 : pass.stride;
+  for (; count > 0; --count, at += apart) {
+    for (std::size_t k = 0; k < (kFirst ? 1 : pass.length); ++k) {
+      Complexes* first = kFirst ? at : at + exits[k];
+      Complexes points[kRadix];
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kRadix; ++i) points[i] = {first[i * stride].re, first[i * stride].im};
+      join<kFirst, 1>(points, pass.twiddles + k * (kRadix - 1));
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kRadix; ++i) {
+        first[i * stride].re = points[i].re;
+        first[i * stride].im = points[i].im;
+      }
+    }
+  }
+}
+
+// Depth first, so that all but the last passes stay in the nearest cache.
+inline void transform(const Channelise& job, std::size_t level, Complexes* at, std::size_t count, std::size_t apart) {
+  const FftPass& pass = job.passes[level];
+  if (level == 0) return (pass.radix == 4 ? run_pass<true, 4> : run_pass<true, 8>)(pass, job.exits, at, count, apart);
+  const auto run = pass.radix == 2 ? run_pass<false, 2> : pass.radix == 4 ? run_pass<false, 4> : run_pass<false, 8>;
+  for (; count > 0; --count, at += apart) {
+    transform(job, level - 1, at, pass.radix, pass.stride);
+    run(pass, job.exits, at, 1, 0);
+  }
+}
+
+inline Complexes bin(const Channelise& job, std::size_t index) {
+  const Complexes& value = reinterpret_cast<const Complexes*>(job.scratch)[job.exits[index]];
+  return {value.re, value.im};
+}
+
+// Real voltages went in as the two parts of one complex signal. Symmetry tells their transforms apart again.
+inline Complexes real_channel(const Channelise& job, std::size_t channel) {
+  const Complexes up = bin(job, channel);
+  const Complexes down = bin(job, (job.channels - channel) & (job.channels - 1));
+  const Complexes even = {(up.re + down.re) * 0.5F, (up.im - down.im) * 0.5F};
+  const Complexes odd = {(up.im + down.im) * 0.5F, (down.re - up.re) * 0.5F};
+  return plus(even, times(odd, job.half_turn[channel]));
+}
+
+template <bool kReal, bool kTurns>
+void store_channels(const Channelise& shared_job, std::size_t spectrum) {
+  const Channelise job = shared_job;  // A copy cannot be aliased by the stores below, so it stays in registers.
+  Complexes turn = {};
+  Complexes step = {};
+  if constexpr (kTurns) {
+    turn = load_planes(&job.fringe->first[0][spectrum], &job.fringe->first[1][spectrum]);
+    step = load_planes(&job.fringe->step[0][spectrum], &job.fringe->step[1][spectrum]);
+  }
+  for (std::size_t i = 0; i < job.cells.size(); ++i) {
+    const std::size_t channel = job.first_channel + i;
+    Complexes value = times(kReal ? real_channel(job, channel) : bin(job, channel ^ (job.channels / 2)), job.gains[i]);
+    if constexpr (kTurns) {
+      value = times(value, turn);
+      turn = times(turn, step);
+    }
+    store_spectra(&job.cells[i][spectrum], value);
+  }
+}
+
+inline void channelise(const Channelise& job) {
+  const auto store = job.fringe != nullptr ? (job.real ? store_channels<true, true> : store_channels<false, true>)
+                                           : (job.real ? store_channels<true, false> : store_channels<false, false>);
+  for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; spectrum += kLanes) {
+    (job.taps == 4 ? fold_taps<4> : fold_taps<0>)(job, spectrum);
+    transform(job, job.passes.size() - 1, reinterpret_cast<Complexes*>(job.scratch), 1, 0);
+    store(job, spectrum);
+  }
+}
+
+// No early exit, so that the loop is vectorised.
+inline bool reaches_limits(std::span<const Sample> samples) {
+  std::uint8_t least = UINT8_MAX;
+  for (const std::byte part : std::as_bytes(samples)) {
+    const auto beyond = static_cast<std::uint8_t>(static_cast<std::uint8_t>(part) - 127);
+    least = beyond < least ? beyond : least;
+  }
+  return least < 3;
+}
