@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "radio/correlator/layout.hpp"
-#include "radio/stages/cells.hpp"
+#include "radio/stages/filter_bank.hpp"
 #include "radio/stages/radio.hpp"
 
 namespace tidelock::radio {
@@ -36,9 +36,12 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
     correlator.inputs[input] = {graph.nodes[origin_of(graph, id)].name, id, position_of(setup)};
     correlator.observation = Observation::from(setup);
     correlator.real = setup.get<bool>("real");
-    correlator.channels = setup.input_bytes[0] / sizeof(Cell);
+    const std::size_t channels = transform_channels(setup);
+    const Zoom zoom = zoom_of(setup);
+    correlator.transform = {setup.input_bytes[0], channels, zoom.first, zoom.count};
+    correlator.gain_channels = gain_channels(setup);
     correlator.taps = setup.get("taps");
-    correlator.held_back = setup.get("max_delay") + (correlator.taps - 1) * correlator.channels / 2;
+    correlator.held_back = setup.get("max_delay") + (correlator.taps - 1) * channels / 2;
     if (node.inputs.size() > 1) correlator.control = graph.nodes[graph.links[node.inputs[1]].from].name;
   }
 }
@@ -55,6 +58,7 @@ void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator&
     const std::string& stage = graph.nodes[link.from].stage;
     insist((stage == "correlate" || stage == "combine") &&
                static_cast<Round>(setup.get("integration")) == correlator.integration_rounds &&
+               cell_rounds(setup) == correlator.transform.cell_rounds() &&
                (stage == "combine" ? setup.get("inputs") : count_inputs(setup)) == correlator.inputs.size(),
            fmt::format("make '{}' an engine with all the inputs, and the label's integration",
                        graph.nodes[link.from].name));
@@ -85,7 +89,8 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   correlator.output = output.name;
   correlator.frame_bytes = output.frame_bytes;
   correlator.design = design_of(setup);
-  correlator.lag = setup.get("lag");
+  correlator.lag = first_cell_round(setup);
+  insist(cell_rounds(setup) == correlator.transform.cell_rounds(), "give all stages the same cell_rounds");
   correlator.integration_rounds = setup.get("integration");
   correlator.polarisations = setup.get("polarisations");
   read_antennas(setup, correlator);
@@ -116,8 +121,8 @@ Correlator Correlator::in(const Graph& graph, const std::string& output) {
     correlator.outputs.push_back(log.name);
     if (!chosen && (output.empty() || output == log.name)) chosen = correlator;
   }
-  insist(correlator.first_channel + correlator.output_channels == correlator.channels,
-         fmt::format("give the engines all {} channels", correlator.channels));
+  insist(correlator.first_channel + correlator.output_channels == correlator.transform.kept,
+         fmt::format("give the engines all {} channels", correlator.transform.kept));
   if (!chosen) throw BadInput(fmt::format("the visibilities are in {}", fmt::join(correlator.outputs, ", ")));
   chosen->outputs = correlator.outputs;
   return *chosen;
@@ -148,7 +153,8 @@ std::string Correlator::antenna_name(std::size_t antenna) const {
 }
 
 double Correlator::channel_hz(std::size_t channel) const {
-  return observation.frequency_hz + static_cast<double>(first_channel + channel) * channel_width_hz() -
+  return observation.frequency_hz +
+         static_cast<double>(transform.first_kept + first_channel + channel) * channel_width_hz() -
          (real ? 0 : observation.bandwidth_hz / 2);
 }
 

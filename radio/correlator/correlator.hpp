@@ -6,6 +6,7 @@
 #include "graph/graph.hpp"
 #include "radio/correlator/feed_angles.hpp"
 #include "radio/correlator/scans.hpp"
+#include "radio/correlator/transform.hpp"
 #include "radio/stages/schedule.hpp"
 
 namespace tidelock::radio {
@@ -32,8 +33,8 @@ struct Correlator {
   std::size_t antennas() const { return inputs.size() / polarisations; }
   std::string antenna_name(std::size_t antenna) const;
   ScanClock clock() const { return {observation, round_seconds(), integration_rounds}; }
-  double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }
-  double channel_width_hz() const { return observation.bandwidth_hz / static_cast<double>(channels); }
+  double round_seconds() const { return transform.round_seconds(observation); }
+  double channel_width_hz() const { return observation.bandwidth_hz / static_cast<double>(transform.channels); }
   double channel_hz(std::size_t channel) const;  // Counted from the output's first.
   // When the middle of an integration was sampled, in seconds from the start.
   double middle_seconds(std::uint64_t integration) const;
@@ -42,7 +43,8 @@ struct Correlator {
 
   Observation observation;
   bool real = false;
-  std::size_t channels = 0;
+  Transform transform;
+  std::size_t gain_channels = 0;  // Into which corrections divide the band.
   std::size_t taps = 0;
   std::size_t held_back = 0;  // Samples, by the filter banks.
   std::vector<Input> inputs;  // Each antenna's polarisations in a row.
@@ -64,7 +66,7 @@ struct Correlator {
   std::uint32_t design = 0;  // As its labels have it.
   std::size_t frame_bytes = 0;
   Round integration_rounds = 0;
-  Round lag = 0;  // From the antennas to the output.
+  Round lag = 0;  // From the antennas to the output, with the time that it takes to fill a cell.
   std::vector<Engine> engines;
 };
 

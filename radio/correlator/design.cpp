@@ -1,11 +1,9 @@
 #include "radio/correlator/design.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "radio/correlator/astrometry.hpp"
-#include "radio/stages/kernels/kernels.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -40,18 +38,21 @@ void complete(Design& design, std::size_t days) {
   insist(design.polarisations == 1 || design.polarisations == 2, "give 1 or 2 polarisations");
   const std::size_t inputs = design.layout.size() * design.polarisations;
   insist(inputs >= 2 && inputs <= kMaxInputs, fmt::format("give from 2 to {} inputs", kMaxInputs));
-  insist(std::has_single_bit(design.channels) && design.channels >= 4 && design.channels <= kMaxChannels,
-         fmt::format("give 4, 8, 16, ... or {} channels", kMaxChannels));
-  insist(design.integration != 0 && design.integration % kBatchRounds == 0,
-         fmt::format("make the integration a multiple of {} rounds", kBatchRounds));
+  Observation& observation = design.observation;
+  check_observation(observation, design.real);
+  const Transform transform = design.transform();
+  insist(design.integration != 0 && design.integration % transform.integration_step() == 0,
+         fmt::format("make the integration a multiple of {} rounds", transform.integration_step()));
+  insist((transform.cell_rounds() == 1 && !transform.is_zoom()) ||
+             (design.spectrum_stages.empty() && design.array_stages.empty()),
+         "a spectrum or array stage needs every channel in every round: give no zoom, and a frame of 32 bytes for each "
+         "channel");
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
   insist(std::ranges::all_of(design.telescope, [](char c) { return c >= ' ' && c <= '~' && c != '\''; }),
          "write the telescope's name in ASCII, with no apostrophe");
   for (const double dish_m : design.dishes_m)
     insist(dish_m > 0 && dish_m <= 1e4, "give the dishes' diameter in metres");
   insist(design.feeds.are_crossed(), "give --feed-angles that are 90 degrees apart, such as 0,90 or 90,0");
-  Observation& observation = design.observation;
-  check_observation(observation, design.real);
   if (observation.ephemeris.empty()) observation.ephemeris = make_ephemeris(observation.start, days);
   if (design.scans.empty())
     design.scans = {make_scan(0, kDefaultField, zenith(observation), Intent::target, observation)};

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <optional>
+#include <tidelock/processor.hpp>
 
 #include "radio/correlator/layout.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/correlator/sky_model.hpp"
+#include "radio/correlator/transform.hpp"
 #include "radio/stages/correction.hpp"
 
 namespace tidelock::radio {
@@ -33,11 +35,14 @@ struct Design {
   FeedAngles feeds;
   bool real = false;
   bool moving_window = false;  // See needs_moving_window().
-  std::size_t channels = 128;
+  std::size_t channels = 128;  // These three are as for choose_transform().
+  std::size_t frame_bytes = 0;
+  std::optional<ZoomRange> zoom;
   std::size_t taps = 4;
   Round integration = 20000;
-  std::size_t machines = 0;  // To spread the work over; 0 if that is not known.
-  std::size_t engines = 0;   // 0 for as many as real time and the machines need.
+  std::size_t machines = 0;                 // To spread the work over; 0 if that is not known.
+  Processor processor = Processor::avx512;  // The slowest kind that they have.
+  std::size_t engines = 0;                  // 0 for as many as real time and the machines need.
   std::size_t outputs =
       0;  // Among which the visibilities are divided by frequency; 0 for as many as the machines need.
   std::size_t spare_delay = 1024;  // Samples that corrections may add to the geometric delays.
@@ -63,7 +68,8 @@ struct Design {
   std::optional<double> latency_s;  // The sum of the delays on the longest path; see spans.hpp.
 
   std::vector<std::string> input_names() const;
-  double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }
+  Transform transform() const { return choose_transform(channels, frame_bytes, zoom, observation, real); }
+  double round_seconds() const { return transform().round_seconds(observation); }
   ScanClock clock() const { return {observation, round_seconds(), integration}; }
 };
 

@@ -3,33 +3,33 @@
 #include <bit>
 
 #include "radio/stages/cells.hpp"
-#include "radio/stages/kernels/kernels.hpp"
+#include "radio/stages/radio.hpp"
 
 namespace tidelock::radio {
 namespace {
 
 std::size_t engines_for_real_time(const Design& design) {
-  constexpr double kEngineMultiplyAdds = 45e9;  // A second: two thirds of what a core with VNNI does.
+  constexpr double kMostLoad = 0.6;  // The rest of its core is for its links, and for catching up.
   const std::size_t inputs = design.layout.size() * design.polarisations;
-  const std::size_t padded = divide_up(inputs, kTileInputs) * kTileInputs;
-  // Small arrays spend their time moving samples, not multiplying them.
-  const double needed = design.observation.bandwidth_hz * static_cast<double>(baseline_count(padded) + 64 * inputs);
-  return static_cast<std::size_t>(needed / kEngineMultiplyAdds) + 1;
+  const Setup one_channel = {{{"channels", 1}, {kProcessorParameter, static_cast<std::int64_t>(design.processor)}},
+                             {inputs * sizeof(Cell)}};
+  const double round_ns = correlate_type().cost(one_channel).round_ns * static_cast<double>(design.channels) /
+                          static_cast<double>(design.transform().cell_rounds());
+  return static_cast<std::size_t>(round_ns / (kMostLoad * 1e9 * design.round_seconds())) + 1;
 }
 
 // A user's stage gets whole cells.
 bool can_slice(const Design& design, std::size_t slices) {
-  return slices <= kMaxTimeSlices && design.integration % (slices * kBatchRounds) == 0 &&
-         design.spectrum_stages.empty() && design.array_stages.empty();
+  return slices <= kMaxTimeSlices && design.spectrum_stages.empty() && design.array_stages.empty();
 }
 
 Division divide_among_engines(const Design& design) {
-  const std::size_t channels = design.channels;
+  const std::size_t channels = design.transform().width();
   if (design.engines > channels) {
     const std::size_t slices = design.engines / channels;
     insist(design.engines % channels == 0 && std::has_single_bit(slices) && can_slice(design, slices),
-           "more engines than channels divide time: give 2, 4 or 8 for each channel, an integration that is a multiple "
-           "of 8 rounds for each of those, and no spectrum or array stage");
+           fmt::format("more than {0} engines divide time: give 2, 4 or 8 times {0}, and no spectrum or array stage",
+                       channels));
     return {channels, channels, slices};
   }
   if (design.engines != 0) return {channels, design.engines};
@@ -52,7 +52,7 @@ Division divide_among_engines(const Design& design) {
 std::size_t outputs_needed(const Design& design) {
   if (design.machines == 0) return 1;
   const std::size_t inputs = design.layout.size() * design.polarisations;
-  const std::size_t share = divide_up(inputs * design.channels * sizeof(Cell), design.machines);
+  const std::size_t share = divide_up(inputs * design.transform().frame_bytes, design.machines);
   return divide_up(slice_bytes(design.channels, inputs, design.integration), share);
 }
 

@@ -7,7 +7,7 @@
 namespace tidelock::radio {
 
 struct Division {
-  std::size_t channels = 0;
+  std::size_t channels = 0;     // That leave a filter bank in each round.
   std::size_t bands = 1;        // Ranges of channels, which differ in width by one at most.
   std::size_t time_slices = 1;  // Each band has an engine for each.
   std::size_t outputs = 1;  // Each saves some bands in a row, so that no one machine has to pass all the results on.

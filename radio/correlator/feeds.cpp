@@ -17,7 +17,7 @@ void push_up_to(FeedWriter& writer, Round end, const Buffer& frames, std::size_t
 
 void push_flags(FeedWriter& antenna, Round end, const Correlator& correlator) {
   static const Buffer kFlags(std::string(kMiB, kFlagged.re));
-  push_up_to(antenna, end, kFlags, correlator.channels * sizeof(Cell));
+  push_up_to(antenna, end, kFlags, correlator.transform.frame_bytes);
 }
 
 void push_idle(FeedWriter& control, Round end) {

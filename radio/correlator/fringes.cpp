@@ -54,7 +54,8 @@ void check_fringes(const Correlator& correlator, double extra_rate) {
 
 bool needs_moving_window(const Correlator& correlator) {
   const double samples = longest_baseline_m(correlator, false) / kLightSpeed * correlator.observation.bandwidth_hz;
-  const double loss = delay_loss(correlator.taps, std::min(samples, 1.0) / static_cast<double>(correlator.channels));
+  const double loss =
+      delay_loss(correlator.taps, std::min(samples, 1.0) / static_cast<double>(correlator.transform.channels));
   return loss > kMostLoss;
 }
 

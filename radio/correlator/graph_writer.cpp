@@ -17,6 +17,12 @@ struct Node {
   Span path;  // From the antennas.
 };
 
+// Nodes in a row that each take a frame of one size from every input.
+struct Readers {
+  std::size_t frame = 0;
+  std::vector<std::string> names;
+};
+
 // So many numbers on each line.
 std::string table_of(std::span<const double> values, std::size_t columns) {
   std::string rows = "[\n";
@@ -41,6 +47,7 @@ class Writer {
   explicit Writer(const Design& design)
       : design_(design),
         names_(design.input_names()),
+        transform_(design.transform()),
         division_(divide(design)),
         spans_(choose_spans(design, division_)) {}
 
@@ -55,6 +62,7 @@ class Writer {
         path = results.path + spans_.deep;
       }
     }
+    link_readers();
     for (std::size_t output = 0; output < division_.outputs; ++output) add_label(output, path);
     for (const UserStage& stage : design_.array_stages) {
       node("gather_" + stage.type.name, "gather", "");
@@ -65,13 +73,17 @@ class Writer {
 
  private:
   std::size_t inputs() const { return names_.size(); }
-  std::size_t frame_bytes() const { return design_.channels * sizeof(Cell); }
+  std::size_t frame_bytes() const { return transform_.frame_bytes; }
+  std::size_t first_channel(std::size_t band) const {
+    return std::min(division_.first_channel(band) * transform_.cell_rounds(), transform_.kept);
+  }
+  std::size_t channels(std::size_t band) const { return first_channel(band + 1) - first_channel(band); }
   // From one input to one engine, and from one engine onwards.
   std::size_t share_bytes(std::size_t band) const {
     return division_.width(band) * sizeof(Cell) / division_.time_slices;
   }
   std::size_t result_bytes(std::size_t band) const {
-    return slice_bytes(division_.width(band), inputs(), design_.integration);
+    return slice_bytes(channels(band), inputs(), design_.integration);
   }
   std::string time_slices() const {
     return division_.time_slices == 1 ? "" : fmt::format(", time_slices = {}", division_.time_slices);
@@ -88,7 +100,7 @@ class Writer {
   std::string head() const {
     const Observation& shared = design_.observation;
     std::string text = fmt::format("name = \"correlator\"\nrate = {}\n",
-                                   shared.bandwidth_hz / static_cast<double>(design_.channels * kSpectraPerRound));
+                                   shared.bandwidth_hz / static_cast<double>(frame_bytes()) * sizeof(Sample));
     if (!design_.plugins.empty()) text += fmt::format("plugins = ['{}']\n", fmt::join(design_.plugins, "', '"));
     text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", spans_.deep.delay, spans_.deep.bound);
     text += fmt::format(
@@ -97,6 +109,8 @@ class Writer {
         shared.latitude_deg, shared.longitude_deg, shared.height_m, shared.start, shared.frequency_hz,
         shared.bandwidth_hz, design_.integration, shared.dut1_s, fmt::join(shared.polar_motion_arcsec, ", "),
         to_parameter(design_.scans), table_of(shared.ephemeris, kEphemerisColumns));
+    if (transform_.cell_rounds() > 1) text += fmt::format("cell_rounds = {}\n", transform_.cell_rounds());
+    if (transform_.is_zoom()) text += fmt::format("zoom = [{}, {}]\n", transform_.first_kept, transform_.kept);
     if (design_.simulated)
       text += fmt::format("sources = {}\n", table_of(to_parameter(*design_.simulated, design_.feeds), 6));
     return text;
@@ -149,7 +163,8 @@ class Writer {
   Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input) {
     for (std::size_t index = 0; index < stages.size(); ++index) {
       const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + spans_.hop};
-      user_node(next.name, stages[index], {{"channels", design_.channels}, {"input", input}, {"lag", next.path.delay}});
+      user_node(next.name, stages[index],
+                {{"channels", frame_bytes() / sizeof(Cell)}, {"input", input}, {"lag", next.path.delay}});
       link(last.name, next.name, frame_bytes());
       last = next;
     }
@@ -163,13 +178,29 @@ class Writer {
   }
 
   Node add_reader(const std::string& name, std::size_t band) {
-    for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band), spans_.deep);
+    constexpr std::size_t kMostListedLinks = 1 << 18;  // One by one, many more would not fit in a graph's file.
+    if (inputs() * division_.bands * division_.time_slices <= kMostListedLinks) {
+      for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band), spans_.deep);
+    } else {
+      if (readers_.empty() || readers_.back().frame != share_bytes(band)) readers_.push_back({share_bytes(band)});
+      readers_.back().names.push_back(name);
+    }
     return {name, spectra_[0].path + spans_.deep};
+  }
+
+  void link_readers() {
+    std::vector<std::string> writers;
+    for (const Node& spectra : spectra_) writers.push_back(spectra.name);
+    for (const auto& [frame, names] : readers_) {
+      links_ += fmt::format("\n[[link]]\nfrom = [\"{}\"]\nto = [\"{}\"]\nframe = {}\n", fmt::join(writers, "\", \""),
+                            fmt::join(names, "\", \""), frame);
+    }
   }
 
   void engine_node(const Node& engine, std::size_t band) {
     node(engine.name, "correlate",
-         fmt::format("channels = {}, lag = {}{}", division_.width(band), engine.path.delay, time_slices()));
+         fmt::format("channels = {}, lag = {}{}{}", channels(band), engine.path.delay, time_slices(),
+                     division_.time_slices > 1 ? ", exact = true" : ""));
   }
 
   Node add_engine(std::size_t number, std::size_t band) {
@@ -182,11 +213,11 @@ class Writer {
     Node sum = {fmt::format("combine{}", band)};
     for (std::size_t slice = 0; slice < division_.time_slices; ++slice) {
       const Node engine = add_engine(band * division_.time_slices + slice, band);
-      link(engine.name, sum.name, result_bytes(band));
+      link(engine.name, sum.name, 2 * result_bytes(band));
       sum.path = engine.path + spans_.hop;
     }
     node(sum.name, "combine",
-         fmt::format("channels = {}, inputs = {}, lag = {}", division_.width(band), inputs(), sum.path.delay));
+         fmt::format("channels = {}, inputs = {}, lag = {}", channels(band), inputs(), sum.path.delay));
     return sum;
   }
 
@@ -212,6 +243,9 @@ class Writer {
     return division_.outputs == 1 ? name : fmt::format("{}{}", name, output);
   }
 
+  Round settling() const {
+    return transform_.cell_rounds() + divide_up(2 * max_delay() * sizeof(Sample), frame_bytes());
+  }
   Round expires() const { return std::llround(design_.observation.lasts_seconds() / design_.round_seconds()); }
 
   std::string unusual_antennas() const {
@@ -234,9 +268,7 @@ class Writer {
          fmt::format("lag = {}, design = {}, graph_checksum = 0, polarisations = {}, "
                      "mount = '{}', telescope = '{}', dish = {}, settling = {}, expires = {}{}{}",
                      path.delay, checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount,
-                     design_.telescope, design_.dishes_m[0],
-                     1 + divide_up(2 * max_delay(), design_.channels * kSpectraPerRound), expires(), unusual_antennas(),
-                     control));
+                     design_.telescope, design_.dishes_m[0], settling(), expires(), unusual_antennas(), control));
     std::size_t frame = sizeof(Label);
     for (std::size_t band = division_.first_band(number); band < division_.first_band(number + 1); ++band) {
       frame += result_bytes(band);
@@ -277,9 +309,11 @@ class Writer {
 
   const Design& design_;
   const std::vector<std::string> names_;
+  const Transform transform_;
   const Division division_;
   const Spans spans_;
   std::vector<Node> spectra_;  // By input: the node whose ports go to the engines.
+  std::vector<Readers> readers_;
   std::string nodes_;
   std::string links_;
   std::string outputs_;

@@ -44,7 +44,7 @@ Order parse_absence(Words words, const Correlator& correlator) {
 
 // Beyond what its ring holds, a filter bank can only flag the input.
 void check_delay(const Correlator& correlator, std::size_t input, double delay_s) {
-  const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.channels / 2;
+  const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.transform.channels / 2;
   const Vector& place = correlator.inputs[input].position;
   const double spare_s =
       static_cast<double>(ring) / correlator.observation.bandwidth_hz - std::sqrt(dot(place, place)) / kLightSpeed;
@@ -70,7 +70,7 @@ Order parse_correction(Words words, const Correlator& correlator) {
   expect(!settings.contains("channels") || !settings.contains("delay"), "a delay is for all channels");
   expect(correction.fields != 0, "that corrects nothing");
   insist(correction.in_range(), "keep gain within 0 to 1e6, phase within 360, delay within 1 and rate within 0.001");
-  if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.channels);
+  if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.gain_channels);
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1]))
     check_delay(correlator, input, correction.delay_s);
   // Any antenna may be given as much the other way, also after an order for all.
@@ -91,7 +91,8 @@ Order parse_correction(Words words, const Correlator& correlator) {
 Order parse_gains_order(Words words, const Correlator& correlator, const Order::ReadFile& read_file) {
   const std::string& path = words[1];
   Order order = {.from = first_round(read_settings(words.subspan(2), {"from"})), .effect = path + " holds"};
-  for (Correction& correction : parse_gains(read_file(path), path, correlator.input_names(), correlator.channels)) {
+  for (Correction& correction :
+       parse_gains(read_file(path), path, correlator.input_names(), correlator.gain_channels)) {
     correction.from = order.from;
     order.frames.push_back(std::bit_cast<ControlFrame>(correction));
   }

@@ -30,7 +30,7 @@ Round hop_delay(const Design& design, std::size_t share_bytes) {
 
 Round affordable_delay(const Design& design, const Division& division, std::size_t share_bytes) {
   const std::size_t inputs = design.layout.size() * design.polarisations;
-  const std::size_t frame_bytes = design.channels * sizeof(Cell);
+  const std::size_t frame_bytes = design.transform().frame_bytes;
   std::size_t widest = std::max(
       {frame_bytes, inputs * share_bytes, slice_bytes(design.channels, inputs, design.integration) / division.outputs});
   for (const UserStage& stage : design.array_stages) widest = std::max(widest, design.channels * stage.channel_bytes);
@@ -45,7 +45,10 @@ Spans choose_spans(const Design& design, const Division& division) {
                     design.bound != 0 ? design.bound : Round{2} * design.delay};
     return {span, span};
   }
-  if (design.machines == 0 && !design.latency_s) return {half_full(kCachedDelay), half_full(kCachedDelay)};
+  // Stages work on a long cell all at once, and their neighbours should not have to wait for that.
+  const Round cell_rounds = design.transform().cell_rounds();
+  if (design.machines == 0 && !design.latency_s)
+    return {half_full(std::max(kCachedDelay, 2 * cell_rounds)), half_full(std::max(kCachedDelay, cell_rounds))};
 
   const Round hops = count_hops(design, division);
   const double wanted = design.latency_s.value_or(kLongestDefaultS) / design.round_seconds() + 1e-6;

@@ -24,8 +24,8 @@ std::vector<double> weigh_inputs(const Correlator& correlator, const Integration
   const double independent = std::sqrt(noise_bandwidth(correlator.taps));
   std::vector<double> factors;
   for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
-    const std::size_t in_band = correlator.first_channel + channel;
-    const bool at_edge = std::min(in_band, correlator.channels - 1 - in_band) < flagging.edge_channels;
+    const std::size_t in_band = correlator.transform.first_kept + correlator.first_channel + channel;
+    const bool at_edge = std::min(in_band, correlator.transform.channels - 1 - in_band) < flagging.edge_channels;
     for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
       const Reception own = integration.reception(channel, input);
       factors.push_back(at_edge || flagging.is_too_saturated(own) || own.power() == 0 ? 0 : independent / own.power());

@@ -41,24 +41,6 @@ inline std::size_t cell_rounds(const Setup& setup) {
   return rounds;
 }
 
-// The channels that a filter bank keeps.
-struct Zoom {
-  std::size_t first = 0;
-  std::size_t count = 0;
-};
-
-inline Parameter zoom_parameter() { return {"zoom", Kind::integers, std::vector<std::int64_t>{}, 0, kMaxTransform}; }
-
-inline Zoom zoom_of(const Setup& filter_bank, std::size_t channels) {
-  const auto given = value_or(filter_bank, "zoom", std::vector<std::int64_t>{});
-  require(given.empty() || given.size() == 2, "give zoom as [first channel, count]");
-  const Zoom zoom =
-      given.empty() ? Zoom{0, channels} : Zoom{static_cast<std::size_t>(given[0]), static_cast<std::size_t>(given[1])};
-  require(zoom.count >= 1 && zoom.count <= kMaxChannels && zoom.first + zoom.count <= channels,
-          "give a zoom of 1 to 32768 channels, within the band");
-  return zoom;
-}
-
 // The round in which a stage after the filter banks gets the first channels of the first cell.
 inline Round first_cell_round(const Setup& setup) { return setup.get("lag") + cell_rounds(setup) - 1; }
 

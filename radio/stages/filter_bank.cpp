@@ -14,6 +14,8 @@
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
 // so does an idle scan, or a time beyond the ephemeris. The phase follows the delay from one spectrum to the next.
+#include "radio/stages/filter_bank.hpp"
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -30,14 +32,6 @@
 
 namespace tidelock::radio {
 namespace {
-
-std::size_t transform_channels(const Setup& setup) { return setup.input_bytes[0] / sizeof(Cell) * cell_rounds(setup); }
-
-std::size_t gain_channels(const Setup& setup) {
-  const std::size_t given = value_or<std::int64_t>(setup, "gain_channels", 0);
-  require(given == 0 || std::has_single_bit(given), "make gain_channels a power of two");
-  return given != 0 ? given : transform_channels(setup);
-}
 
 std::vector<Correction> initial_corrections(const Setup& setup) {
   std::vector<Correction> corrections = {{.fields = Correction::kGain | Correction::kPhase | Correction::kDelay,
@@ -87,7 +81,7 @@ class FilterBank : public Stage {
         max_delay_(setup.get("max_delay")),
         cell_rounds_(cell_rounds(setup)),
         channels_(transform_channels(setup)),
-        zoom_(zoom_of(setup, channels_)),
+        zoom_(zoom_of(setup)),
         moves_window_(value_or(setup, "moving_window", false)),
         scatter_(setup, zoom_.count),
         gains_(zoom_.count),
@@ -274,13 +268,13 @@ void check(const Setup& setup) {
           "give its first input a frame of 32 bytes for each channel, with 4, 8, 16, ... or 4096 channels");
   if (setup.input_bytes.size() > 1) check_control_input(setup.input_bytes[1]);
   require(transform_channels(setup) <= kMaxTransform, "lower cell_rounds, for at most 262144 channels across the band");
-  [[maybe_unused]] const Scatter scatter(setup, zoom_of(setup, transform_channels(setup)).count);
+  [[maybe_unused]] const Scatter scatter(setup, zoom_of(setup).count);
   initial_corrections(setup);
   orders_of(setup);
 }
 
 Cost cost(const Setup& setup) {
-  const std::size_t leaving = cell_rounds(setup) > 1 ? zoom_of(setup, transform_channels(setup)).count : 0;
+  const std::size_t leaving = cell_rounds(setup) > 1 ? zoom_of(setup).count : 0;
   return {.round_ns = by_processor(setup, 8, 1, 0.7) * static_cast<double>(setup.input_bytes[0]),
           .state_bytes = ring_samples(setup) * sizeof(Sample) + leaving * sizeof(Cell)};
 }

@@ -21,12 +21,6 @@ inline std::uint32_t design_of(const Setup& label) {
   return static_cast<std::uint32_t>(label.get("design") ^ settings);
 }
 
-// The number by which corrections know a filter bank.
-inline std::int64_t known_as(const Setup& filter_bank) {
-  const bool is_given = filter_bank.params.contains("known_as") && filter_bank.get("known_as") >= 0;
-  return filter_bank.get(is_given ? "known_as" : "input");
-}
-
 inline std::vector<StageType> stages() {
   return {sky_type(),     filter_bank_type(), corner_turn_type(), correlate_type(),
           combine_type(), label_type(),       gather_type()};

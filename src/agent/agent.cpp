@@ -14,8 +14,9 @@ constexpr std::uint64_t kTurnsPerScrubUnderStrain = 10;
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
     : store_(store),
       config_(std::move(config)),
-      self_{config_.name,     config_.address,   loop.random() | 1, 0,           config_.cores, true,
-            config_.core_set, config_.bandwidth, config_.host,      config_.rack},
+      self_{
+          config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set, config_.bandwidth,
+          config_.host, config_.rack,    config_.processor},
       context_{loop,
                network,
                disk,

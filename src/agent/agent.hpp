@@ -23,6 +23,7 @@ struct AgentConfig {
   Bandwidth bandwidth;
   HostId host = 0;
   std::string rack;
+  std::string processor;
   std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
 };
 

@@ -30,8 +30,9 @@ struct Machine {
   std::uint64_t core_set = 0;  // Equal for agents that share their cores. With 0, the kernel alone schedules its nodes.
   Bandwidth bandwidth;
   HostId host = 0;
-  std::string rack;  // Machines that name the same one may fail together. Empty if it names none.
-  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth, host, rack)
+  std::string rack;       // Machines that name the same one may fail together. Empty if it names none.
+  std::string processor;  // Its kind, as <tidelock/processor.hpp> names them. Empty if that is not known.
+  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth, host, rack, processor)
   bool operator==(const Machine&) const = default;
 };
 

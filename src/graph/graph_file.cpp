@@ -19,6 +19,7 @@ namespace {
 constexpr std::string_view kFeedStage = "input";
 constexpr const char* kChecksumParameter = "graph_checksum";
 constexpr std::uint64_t kMaxLinkBytes = 4096 * kMiB;
+constexpr std::size_t kMaxLinks = 2'200'000;  // A graph travels to agents in one message.
 
 struct Sizes {
   std::uint32_t delay = 32;
@@ -117,7 +118,7 @@ class GraphReader {
     const Section shared = file.table("defaults").table("params");
     for (const Section& node : nodes) add_node(node, shared);
     shared.allow_only({parameter_names_.begin(), parameter_names_.end()});
-    for (const Section& link : file.tables("link")) add_link(link);
+    for (const Section& link : file.tables("link")) add_links(link);
     for (const Section& output : file.tables("output")) add_output(output);
     if (graph_.outputs.empty()) file.fail("output", "the graph saves nothing", "add an [[output]]");
     fill_in_checksum(graph_, nodes, shared);
@@ -152,19 +153,34 @@ class GraphReader {
     graph_.nodes.push_back(std::move(node));
   }
 
-  NodeId find_node(const Section& section, const std::string& key) const {
-    const std::string name = section.text(key);
+  NodeId find_node(const Section& section, const std::string& key, const std::string& name) const {
     if (const auto found = node_ids_.find(name); found != node_ids_.end()) return found->second;
     std::vector<std::string> names(graph_.nodes.size());
     std::ranges::transform(graph_.nodes, names.begin(), &NodeSpec::name);
     section.fail(key, fmt::format("there is no node named '{}'", name), suggest(name, names));
   }
 
-  void add_link(const Section& section) {
+  std::vector<NodeId> find_nodes(const Section& section, const std::string& key) const {
+    if (!section.has_list(key)) return {find_node(section, key, section.text(key))};
+    std::vector<NodeId> nodes;
+    for (const std::string& name : section.texts(key)) nodes.push_back(find_node(section, key, name));
+    if (nodes.empty()) section.fail(key, fmt::format("'{}' is an empty list", key), "name a node in it");
+    return nodes;
+  }
+
+  void add_links(const Section& section) {
     section.allow_only({"from", "to", "delay", "bound", "frame"});
     const Sizes sizes = read_sizes(section, defaults_);
-    const LinkSpec link{find_node(section, "from"), find_node(section, "to"), sizes.delay, sizes.bound,
-                        sizes.frame_bytes};
+    const std::vector<NodeId> writers = find_nodes(section, "from");
+    const std::vector<NodeId> readers = find_nodes(section, "to");
+    if (graph_.links.size() + writers.size() * readers.size() > kMaxLinks)
+      section.fail("from", fmt::format("the graph has over {} links", kMaxLinks), "gather some through nodes between");
+    for (const NodeId to : readers) {
+      for (const NodeId from : writers) add_link(section, {from, to, sizes.delay, sizes.bound, sizes.frame_bytes});
+    }
+  }
+
+  void add_link(const Section& section, const LinkSpec& link) {
     if (link.delay >= link.bound) {
       section.fail(section.has("delay") ? "delay" : "bound",
                    fmt::format("delay {} is not below bound {}", link.delay, link.bound),
@@ -188,7 +204,8 @@ class GraphReader {
 
   void add_output(const Section& section) {
     section.allow_only({"name", "from", "frame"});
-    const LogSpec output{section.name("name"), find_node(section, "from"), read_sizes(section, defaults_).frame_bytes};
+    const LogSpec output{section.name("name"), find_node(section, "from", section.text("from")),
+                         read_sizes(section, defaults_).frame_bytes};
     if (!output_names_.insert(output.name).second) {
       section.fail("name", fmt::format("there is already an output named '{}'", output.name), "rename one of them");
     }

@@ -149,6 +149,8 @@ void Section::allow_only(const std::vector<std::string>& keys) const {
 
 bool Section::has(std::string_view key) const { return place_->table->contains(key); }
 
+bool Section::has_list(std::string_view key) const { return has(key) && place_->table->get(key)->is_array(); }
+
 Value Section::value(const Parameter& parameter) const {
   const std::string& key = parameter.name;
   if (!has(key) && parameter.fallback) return *parameter.fallback;

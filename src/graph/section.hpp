@@ -20,6 +20,7 @@ class Section {
   [[noreturn]] void fail(std::string_view key, std::string_view problem, std::string_view remedy) const;
   void allow_only(const std::vector<std::string>& keys) const;
   bool has(std::string_view key) const;
+  bool has_list(std::string_view key) const;
 
   // Checks kind and range. Refuses an absent key, unless there is a fallback.
   Value value(const Parameter& parameter) const;

@@ -37,11 +37,15 @@ class Array:
         self.centre = [float(word) for word in self.shared["schedule"].split()[3:5]]
         latitude, longitude, height = self.shared["site"]
         self.site = EarthLocation(lat=latitude * u.deg, lon=longitude * u.deg, height=height * u.m)
-        self.channels = sum(engine["channels"] for engine in self.engines)
+        self.cell_rounds = self.shared.get("cell_rounds", 1)
+        frame = next(link["frame"] for link in graph["link"] if link["to"].startswith("filter_"))
+        self.channels = frame // 32 * self.cell_rounds
+        first, count = self.shared.get("zoom", (0, self.channels))
+        self.kept = slice(first, first + count)
         self.integration = self.shared["integration"]
-        self.lag = next(node["params"]["lag"] for node in graph["node"] if node["stage"] == "label")
+        self.lag = next(node["params"]["lag"] for node in graph["node"] if node["stage"] == "label") + self.cell_rounds - 1
         self.frame_bytes = graph["output"][0]["frame"]
-        self.round_seconds = self.channels * SPECTRA_PER_ROUND / self.shared["bandwidth"]
+        self.round_seconds = frame / 2 / self.shared["bandwidth"]
         first = 0 if self.shared["real"] else -self.channels // 2
         self.baseband = (first + np.arange(self.channels)) * self.shared["bandwidth"] / self.channels
         self.second, self.first = np.tril_indices(len(self.antennas))
@@ -56,7 +60,7 @@ class Array:
         by_engine = slices.transpose(0, 2, 1, 3).reshape(integrations, len(self.engines), -1)
         result = np.dtype([("baselines", RECORD, len(self.first)), ("saturated", "<u4", len(self.antennas))])
         results = by_engine[:, :, :self.engines[0]["channels"] * result.itemsize].copy().view(result)
-        return results.reshape(integrations, self.channels)["baselines"]
+        return results.reshape(integrations, -1)["baselines"]
 
     def advances(self, ra_deg, dec_deg, seconds):
         """How long before the site each antenna hears a source, by antenna and then as `seconds` is."""
@@ -102,11 +106,12 @@ class Array:
     def correlate(self, signals, integrations, correction=lambda index, r: (1, 0)):
         """Sums and weights, by [integration, channel, baseline]."""
         held_back = self.shared["max_delay"] + (self.shared["taps"] - 1) * self.channels / 2
-        sampled = (np.arange(integrations * self.integration) + 0.5) * self.round_seconds - held_back / self.shared["bandwidth"]
+        cells = np.arange(integrations * self.integration // self.cell_rounds)
+        sampled = (cells + 0.5) * self.cell_rounds * self.round_seconds - held_back / self.shared["bandwidth"]
         advances = self.advances(*self.centre, sampled)
         spectra = np.array([self.spectra(signal, advances[index], lambda r: correction(index, r))
                             for index, signal in enumerate(signals)])
-        spectra = spectra.reshape(len(signals), integrations, -1, self.channels)
+        spectra = spectra.reshape(len(signals), integrations, -1, self.channels)[..., self.kept]
         good = ~np.isnan(spectra)
 
         def pairs(values):

@@ -46,7 +46,7 @@ class AttendantTest : public testing::Test {
   void SetUp() override { restart(); }
 
   Correlator correlator_ = {.observation = {.bandwidth_hz = 64000},
-                            .channels = 4,
+                            .transform = {128, 4, 0, 4},
                             .inputs = {{"a"}, {"b"}, {"c"}, {"d"}},
                             .control = "control",
                             .lead_s = 0.5,

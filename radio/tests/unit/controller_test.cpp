@@ -48,7 +48,7 @@ class ControllerTest : public testing::Test {
                                             .frequency_hz = 1e7,
                                             .bandwidth_hz = 64000,
                                             .ephemeris = make_ephemeris(0, 1)},
-                            .channels = 4,
+                            .transform = {128, 4, 0, 4},
                             .taps = 4,
                             .held_back = 1030,
                             .inputs = {{"a"}, {"b"}, {"c"}},

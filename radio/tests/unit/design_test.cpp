@@ -8,6 +8,7 @@
 #include "graph/determinism.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/placement.hpp"
+#include "graph/slow_nodes.hpp"
 #include "radio/correlator/integrations.hpp"
 #include "radio/correlator/layout_file.hpp"
 
@@ -38,7 +39,8 @@ std::string second_integration(const Design& design) {
   }
   EXPECT_EQ(integration->index, 1U);
   EXPECT_THAT(integration->visibilities,
-              testing::Each(testing::Field(&Visibility::weight, design.integration * kSpectraPerRound)));
+              testing::Each(testing::Field(&Visibility::weight,
+                                           design.integration * kSpectraPerRound / design.transform().cell_rounds())));
   return std::string(Buffer::copy_of(std::as_bytes(std::span(integration->visibilities))).text());
 }
 
@@ -108,8 +110,46 @@ TEST(Design, EnginesThatDivideChannelsUnevenlyOrDivideTimeGiveTheSameVisibilitie
     design.engines = engines;
     EXPECT_TRUE(second_integration(design) == expected) << engines;
   }
-  design.integration = 16;
+  design.engines = 128;
   EXPECT_THROW(write_graph(design), BadInput);
+}
+
+// These sums are past 2^24, where floats round, and the integration ends in the middle of a batch.
+TEST(Design, EnginesThatDivideTimeRoundOnlyOnce) {
+  Design design = small_design(2);
+  design.integration = 20008;
+  const std::string expected = second_integration(design);
+  for (const std::size_t engines : {16, 64}) {
+    design.engines = engines;
+    EXPECT_TRUE(second_integration(design) == expected) << engines;
+  }
+}
+
+TEST(Design, ATransformThatSpansRoundsGivesTheBitsOfOneOnLargerFrames) {
+  Design design = small_design(5);
+  design.simulated->sources.clear();  // A source's phase is worked out round by round.
+  design.channels = 64;
+  design.integration = 24;
+  const std::string expected = second_integration(design);
+  design.frame_bytes = 256;
+  design.integration *= 8;
+  for (const std::size_t engines : {1, 3, 8, 32}) {
+    design.engines = engines;
+    EXPECT_TRUE(second_integration(design) == expected) << engines;
+  }
+}
+
+TEST(Design, EveryNodeKeepsTheRateOnTheProcessorsThatItIsWrittenFor) {
+  const auto warning = [](const Graph& graph, Processor processor) {
+    return warn_of_slow_nodes(graph, built_in_stages(), graph.rate, [&](NodeId) { return processor; }).value_or("");
+  };
+  for (const std::size_t channels : {128, 4096}) {
+    Design design = {.layout = spiral_layout(100, 500), .channels = channels, .frame_bytes = 4096};
+    EXPECT_EQ(warning(graph_of(design), Processor::avx512), "");
+    EXPECT_THAT(warning(graph_of(design), Processor::avx2), testing::ContainsRegex("'engine0' expects.* on avx2"));
+    design.processor = Processor::avx2;
+    EXPECT_EQ(warning(graph_of(design), Processor::avx2), "");
+  }
 }
 
 TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMean) {
@@ -133,9 +173,9 @@ TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMea
       total += account.load(id).wire_bytes();
       most = std::max(most, account.load(id).wire_bytes());
     }
-    double results = 0;  // From two slices of time, and then their sum.
+    double results = 0;  // From two slices of time, in 64 bits, and then their sum.
     for (const LogSpec& output : graph.outputs) results += output.frame_bytes;
-    EXPECT_LE(on_links, inputs * channels * sizeof(Cell) + 3 * results) << inputs << " on " << count;
+    EXPECT_LE(on_links, inputs * channels * sizeof(Cell) + 5 * results) << inputs << " on " << count;
     EXPECT_LE(most, 1.5 * total / count) << inputs << " on " << count;
   }
 }
@@ -146,7 +186,14 @@ TEST(Design, EveryStageSurvivesBeingSavedAndRestoredAndAnyGroupingOfRounds) {
   design.control = true;
   Design sliced = small_design(2);
   sliced.engines = 16;
-  for (const Graph& graph : {graph_of(design), graph_of(small_design(5)), graph_of(sliced)}) {
+  Design spanning = sliced;
+  spanning.channels = 32;
+  spanning.frame_bytes = 256;
+  Design zoomed = small_design(2);
+  zoomed.frame_bytes = 256;
+  zoomed.zoom = {150e6, 152e6};
+  for (const Graph& graph :
+       {graph_of(design), graph_of(small_design(5)), graph_of(sliced), graph_of(spanning), graph_of(zoomed)}) {
     std::vector<NodeId> nodes(graph.nodes.size());
     std::iota(nodes.begin(), nodes.end(), 0);
     EXPECT_FALSE(try_in_graph(graph, built_in_stages(), synthetic_feeds(graph, 1), nodes, 3000).divergence);

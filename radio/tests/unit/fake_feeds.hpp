@@ -19,7 +19,7 @@ class FakeFeeds {
  public:
   explicit FakeFeeds(const Correlator& correlator) {
     logs[correlator.control];
-    for (const Input& input : correlator.inputs) logs[input.name].frame_bytes = correlator.channels * sizeof(Cell);
+    for (const Input& input : correlator.inputs) logs[input.name].frame_bytes = correlator.transform.frame_bytes;
   }
 
   OpenFeed opener() {

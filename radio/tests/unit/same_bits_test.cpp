@@ -83,6 +83,34 @@ TEST_P(SameBits, FromCrossMultiplication) {
   EXPECT_EQ(digest_.value, 0x73B21EBC808A1409U);
 }
 
+// Weak samples take a shorter way, unless a strong one is among the batches that are multiplied together.
+TEST_P(SameBits, FromWeakSamplesOverThinLinks) {
+  for (const std::size_t inputs : {5, 24, 64, 72, 121}) {
+    Rig rig(correlate_type(),
+            {{{"channels", 2}, {"time_slices", 2}, {"integration", 80}, {"lag", 3}},
+             std::vector<std::size_t>(inputs, sizeof(Cell)),
+             {slice_bytes(2, inputs, 80)}},
+            7);
+    while (rig.round < 250) {
+      for (std::size_t input = 0; input < inputs; ++input) randomise(rig.input<Sample>(input), random_, 63);
+      if (rig.round == 21) rig.input<Sample>(inputs - 1)[0] = {64, 64};
+      if (rig.round == 84) rig.input<Sample>(1)[0] = {-64, 64};
+      digest_.step(rig);
+    }
+    rig.stage().state(digest_);
+  }
+  EXPECT_EQ(digest_.value, 0xA129F16737479306U);
+}
+
+TEST_P(SameBits, FromTransformsOfEverySize) {
+  for (std::size_t bytes = 4 * sizeof(Cell); bytes <= 4096 * sizeof(Cell); bytes *= 2) {
+    Rig rig(filter_bank_type(), {antenna_params({{"lag", 0}, {"max_delay", 100}}), {bytes}, {bytes}}, 5);
+    randomise(rig.input<Sample>(), random_, 30);
+    digest_.step(rig);
+  }
+  EXPECT_EQ(digest_.value, 0xFDE04DE044F8314FU);
+}
+
 INSTANTIATE_TEST_SUITE_P(Kernels, SameBits, testing::Values("scalar", "avx2", "avx512"),
                          [](const auto& test) { return test.param; });
 

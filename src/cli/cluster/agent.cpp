@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <tidelock/processor.hpp>
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
@@ -110,6 +111,7 @@ int serve(const Options& options) {
                      .bandwidth = options.bandwidth,
                      .host = this_host(),
                      .rack = options.rack,
+                     .processor = std::string(name_of(this_processor())),
                      .holds_trims = holds_trims});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {

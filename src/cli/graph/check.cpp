@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cli/command.hpp"
+#include "cli/common/processor_flag.hpp"
 #include "cli/graph/slack.hpp"
 #include "cli/graph/traffic.hpp"
 #include "clock/ticks.hpp"
@@ -23,6 +24,7 @@ namespace {
 
 struct Options {
   std::string graph;
+  ProcessorFlag processor;
   double round_trip_ms = 0.2;
   double hiccup_ms = 10;
   std::uint32_t machines = 0;
@@ -177,13 +179,6 @@ void print_clocks(const Graph& graph, const Placement& where, const Options& opt
       lacking, graph.links.size(), 500.0 * bound / graph.rate);
 }
 
-void warn_of_slow_stage(const Graph& graph) {
-  const NodeSpec& slowest = *std::ranges::max_element(graph.nodes, {}, &NodeSpec::round_ns);
-  if (slowest.round_ns * graph.rate <= 1e9) return;
-  fmt::print(stderr, "warning: '{}' expects to manage about {:.0f} rounds/s; split its work, or lower the rate\n",
-             slowest.name, 1e9 / slowest.round_ns);
-}
-
 void warn_of_skews(const Graph& graph) {
   constexpr std::size_t kShown = 3;
   const std::vector<Skew> skews = find_skews(graph);
@@ -194,8 +189,8 @@ void warn_of_skews(const Graph& graph) {
 }
 
 int check(const Options& options) {
-  const Graph graph = load_graph(options.graph).graph;
   const std::vector<Candidate> machines = machines_of(options);
+  const auto [graph, catalog] = load_graph(options.graph);
   fmt::print("{} can run\ngraph   nodes {}, links {}, feeds {}, outputs {}\n", options.graph, graph.nodes.size(),
              graph.links.size(), graph.feeds.size(), graph.outputs.size());
   for (const Plugin& plugin : graph.plugins) fmt::print("plugin  {}, SHA-256 {}\n", plugin.name, plugin.sha256);
@@ -206,7 +201,7 @@ int check(const Options& options) {
   print_rate(graph, where, options);
   print_clocks(graph, where, options);
   print_slack(graph, where);
-  warn_of_slow_stage(graph);
+  options.processor.warn(graph, catalog, graph.rate);
   warn_of_skews(graph);
   return 0;
 }
@@ -214,6 +209,7 @@ int check(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("graph", options->graph, "The graph file")->required();
+  options->processor.add_to(app);
   const auto add_time = [&](const char* name, double& ms, const char* help) {
     app.add_option(name, ms, help)
         ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"us", 1e-3}, {"ms", 1}, {"s", 1e3}}))

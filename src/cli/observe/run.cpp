@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/command.hpp"
+#include "cli/common/processor_flag.hpp"
 #include "cli/common/run_flags.hpp"
 #include "cli/common/watch_run.hpp"
 #include "linux/cluster/last_status.hpp"
@@ -54,6 +55,7 @@ void go_on_logging(ClientSession& session, Status& status) {
 int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
+  ProcessorFlag().warn(graph, built_in_stages(), run.clock.rate);
   require_room(graph, run.machines);
   remember_code(graph);
 

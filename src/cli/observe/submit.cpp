@@ -5,6 +5,7 @@
 #include "cli/common/handover.hpp"
 #include "cli/common/run_flags.hpp"
 #include "graph/graph_file.hpp"
+#include "graph/slow_nodes.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -54,6 +55,17 @@ std::pair<Graph, RunOptions> graph_from_file(const Options& options) {
   return {graph, options.run.resolve(graph)};
 }
 
+void warn_if_too_slow(const Graph& graph, const Status& status) {
+  if (status.nodes.size() != graph.nodes.size()) return;
+  const auto processor_of = [&](NodeId node) {
+    const MachineId machine = status.nodes[node].machine;
+    const std::string name = machine < status.machines.size() ? status.machines[machine].machine.processor : "";
+    return processor_named(name).value_or(Processor::avx512);
+  };
+  const auto warning = warn_of_slow_nodes(graph, built_in_stages(), status.options.clock.rate, processor_of);
+  if (warning) fmt::print(stderr, "{}\n", *warning);
+}
+
 int submit(const Options& options) {
   const std::string& name = options.run.name.empty() ? options.cluster.run.name : options.run.name;
   if (!options.cluster.run.name.empty() && options.cluster.run.name != name)
@@ -77,6 +89,7 @@ int submit(const Options& options) {
   }
   if (status.state == RunState::failed_but_logging) throw Failure(status.failure + "; " + describe_logging(status));
   if (status.state == RunState::failed) throw Failure(status.failure);
+  warn_if_too_slow(graph, status);
   return 0;
 }
 

@@ -46,6 +46,26 @@ TEST(GraphFile, DefaultsFillWhatIsLeftOut) {
   EXPECT_EQ(parse("rate = 100", "").rate, 0);
 }
 
+TEST(GraphFile, ListsOfNamesLinkEachToEachReaderByReader) {
+  constexpr std::string_view kLink = "to = \"sum\"\nfrom = \"sum\"\nbound = 40";
+  const Graph graph = parse(kLink, R"(from = ["sum", "dish"]
+to = ["other", "sum"]
+[[node]]
+name = "other"
+stage = "mix"
+params = { seed = 3 })");
+  EXPECT_THAT(graph.links, ElementsAre(_, FieldsAre(1, 2, 32, 64, 64), FieldsAre(0, 2, 32, 64, 64),
+                                       FieldsAre(1, 1, 32, 64, 64), FieldsAre(0, 1, 32, 64, 64)));
+  const auto refusal = [&](const std::string& names) {
+    return [=] { parse(kLink, "from = [" + names + "]\nto = [" + names + "]"); };
+  };
+  EXPECT_THAT(refusal(""), ThrowsMessage<BadInput>(HasSubstr("g.toml:20: 'from' is an empty list")));
+  EXPECT_THAT(refusal("'sum', 'sun'"), ThrowsMessage<BadInput>(HasSubstr("no node named 'sun'")));
+  std::string many;
+  for (int i = 0; i < 1500; ++i) many += "'sum',";
+  EXPECT_THAT(refusal(many), ThrowsMessage<BadInput>(HasSubstr("over 2200000 links")));
+}
+
 TEST(GraphFile, LinksComeBeforeOutputsAmongANodesPorts) {
   EXPECT_THAT(setup_of(parse(), 1).port_bytes, ElementsAre(64, 8));
 }

@@ -1,0 +1,43 @@
+// What a filter bank's parameters come to, for the stage and for those who read its graph.
+#pragma once
+
+#include "radio/stages/cells.hpp"
+
+namespace tidelock::radio {
+
+inline std::size_t transform_channels(const Setup& setup) {
+  return setup.input_bytes[0] / sizeof(Cell) * cell_rounds(setup);
+}
+
+inline std::size_t gain_channels(const Setup& setup) {
+  const std::size_t given = value_or<std::int64_t>(setup, "gain_channels", 0);
+  require(given == 0 || std::has_single_bit(given), "make gain_channels a power of two");
+  return given != 0 ? given : transform_channels(setup);
+}
+
+// The channels that a filter bank keeps.
+struct Zoom {
+  std::size_t first = 0;
+  std::size_t count = 0;
+};
+
+inline Parameter zoom_parameter() { return {"zoom", Kind::integers, std::vector<std::int64_t>{}, 0, kMaxTransform}; }
+
+inline Zoom zoom_of(const Setup& setup) {
+  const std::size_t channels = transform_channels(setup);
+  const auto given = value_or(setup, "zoom", std::vector<std::int64_t>{});
+  require(given.empty() || given.size() == 2, "give zoom as [first channel, count]");
+  const Zoom zoom =
+      given.empty() ? Zoom{0, channels} : Zoom{static_cast<std::size_t>(given[0]), static_cast<std::size_t>(given[1])};
+  require(zoom.count >= 1 && zoom.count <= kMaxChannels && zoom.first + zoom.count <= channels,
+          "give a zoom of 1 to 32768 channels, within the band");
+  return zoom;
+}
+
+// The number by which corrections know it.
+inline std::int64_t known_as(const Setup& setup) {
+  const auto given = value_or<std::int64_t>(setup, "known_as", -1);
+  return given >= 0 ? given : setup.get("input");
+}
+
+}  // namespace tidelock::radio
