@@ -15,7 +15,11 @@ set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package} CXX
 
 file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py)
 if(TIDELOCK_RADIO)
-  list(APPEND modules ${PROJECT_SOURCE_DIR}/radio/python/radio.py)
+  set(radio ${PROJECT_SOURCE_DIR}/radio)
+  list(APPEND modules ${radio}/python/radio.py ${radio}/python/visibilities.py)
+  target_sources(_native PRIVATE ${radio}/python/decoder.cpp)
+  target_compile_definitions(_native PRIVATE TIDELOCK_RADIO)
+  target_link_libraries(_native PRIVATE tidelock_radio)
 endif()
 add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules} ${package} DEPENDS _native tidelock)
 

@@ -6,7 +6,7 @@ target_compile_definitions(tidelock_protocols PRIVATE TIDELOCK_RADIO)
 embed_stages(radio radio/stages/radio.hpp)
 
 file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp packets/*.cpp)
-add_library(tidelock_radio STATIC ${library_sources})
+add_library(tidelock_radio STATIC ${library_sources} ms/conversion.cpp)
 target_link_libraries(tidelock_radio PUBLIC tidelock_protocols erfa)
 embed_page(tidelock_radio array_page_files web)
 

@@ -16,8 +16,8 @@ SUBLAYERS = {"coordinator": "health facts feeds logs checkpoints nodes runs reco
 JOINED_UP_LAST = {"coordinator", "agent"}  # The files beside their folders put those together.
 MAY_USE_THE_SYSTEM = {"linux", "cli"}
 # The folders of radio/ keep to an order too. Its stages are like any others, and the rest stand on the runtime.
-RADIO_LAYERS = "stages correlator vdif packets cli ms".split()
-RADIO_MAY_USE_THE_SYSTEM = {"cli", "ms"}
+RADIO_LAYERS = "stages correlator vdif packets cli ms python".split()
+RADIO_MAY_USE_THE_SYSTEM = {"cli", "ms", "python"}
 RADIO_ENTRY = ("src/graph/catalog.cpp", "radio/stages/radio.hpp")  # The runtime's one include of radio/.
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")

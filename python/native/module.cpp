@@ -68,6 +68,8 @@ void write_rows(Feeder& feeder, const Bytes& rows) {
 
 }  // namespace
 
+void bind_radio(py::module_& module);
+
 PYBIND11_MODULE(_native, module) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tidelock"));
   py::register_exception<BadInput>(module, "BadInput", PyExc_ValueError);
@@ -138,6 +140,9 @@ PYBIND11_MODULE(_native, module) {
           }))
       .def_property_readonly("page_url", &BackgroundCluster::page_url)
       .def("close", &BackgroundCluster::close, WithoutGil());
+#ifdef TIDELOCK_RADIO
+  bind_radio(module);
+#endif
 }
 
 }  // namespace tidelock::python

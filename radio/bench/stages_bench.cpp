@@ -34,6 +34,26 @@ void fast_fringe(benchmark::State& state) {
   time_rounds(state, rig, 1);
 }
 
+void long_transform(benchmark::State& state) {
+  const std::int64_t rounds = state.range(0) / 128;
+  const Params params = {{"lag", 0}, {"cell_rounds", rounds}, {"integration", rounds}, {"frequency", 150e6}};
+  Rig rig(filter_bank_type(), {antenna_params(params), {kFrameBytes}, {kFrameBytes}});
+  time_rounds(state, rig, 1);
+}
+
+void kurtosis(benchmark::State& state) {
+  Rig rig(filter_bank_type(), {antenna_params({{"lag", 0}, {"kurtosis", 10.0}}), {kFrameBytes}, {kFrameBytes}});
+  time_rounds(state, rig, 1);
+}
+
+void tied_beam(benchmark::State& state) {
+  const std::size_t inputs = state.range(0);
+  const Params params = {{"directions", std::vector{100.1, -45.0}}, {"positions", std::vector(3 * inputs, 100.0)},
+                         {"channels", state.range(1)}, {"first_channel", 0}, {"band_channels", 128}, {"held_back", 0}, {"average", 16}, {"lag", 0}};
+  Rig rig(tied_beam_type(), {antenna_params(params), {state.range(1) * inputs * sizeof(Cell)}, {state.range(1) * sizeof(float)}});
+  time_rounds(state, rig, 1);
+}
+
 void corner_turn(benchmark::State& state) {
   const std::vector<std::size_t> frames(16, kFrameBytes);
   Rig rig(corner_turn_type(), {{{"channels", 128}}, frames, frames});
@@ -71,6 +91,9 @@ int main(int argc, char** argv) {
     add("sky", *kernels, sky);
     add("filter_bank", *kernels, filter_bank)->ArgName("taps")->Arg(4)->Arg(16);
     add("filter_bank_with_fast_fringe", *kernels, fast_fringe);
+    add("filter_bank", *kernels, long_transform)->ArgName("channels")->Arg(4096)->Arg(32768);
+    add("filter_bank_with_kurtosis", *kernels, kurtosis);
+    add("tied_beam", *kernels, tied_beam)->ArgNames({"inputs", "channels"})->Args({8, 128})->Args({512, 1});
     add("correlate", *kernels, correlate)
         ->ArgNames({"inputs", "channels"})
         ->Args({8, 128})

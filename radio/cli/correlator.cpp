@@ -3,7 +3,6 @@
 #include <regex>
 
 #include "cli/command.hpp"
-#include "cli/common/processor_flag.hpp"
 #include "core/checksum.hpp"
 #include "core/suggest.hpp"
 #include "graph/graph_file.hpp"
@@ -11,10 +10,10 @@
 #include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
 #include "radio/cli/packet_flags.hpp"
+#include "radio/cli/product_flags.hpp"
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
-#include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/layout_file.hpp"
 #include "radio/correlator/utc.hpp"
@@ -42,9 +41,7 @@ struct Options {
   bool simulate = false;
   std::string sky;
   std::string mount;
-  std::vector<double> zoom_hz;
-  std::optional<Round> integration;
-  ProcessorFlag processor;
+  ProductFlags products;
   Texts plugins;
   Texts voltage_stages;
   Texts spectrum_stages;
@@ -77,9 +74,7 @@ void plan_array(const Options& options, radio::Design& design) {
                                              : radio::FeedAngles{options.feed_angles[0], options.feed_angles[1]};
   // The simulated feeds do not turn against the sky.
   design.mount = !options.mount.empty() ? options.mount : options.simulate ? "equatorial" : "alt-az";
-  if (!options.zoom_hz.empty()) design.zoom = {options.zoom_hz[0], options.zoom_hz[1]};
-  design.integration = options.integration.value_or(design.transform().nearest_integration(design.integration));
-  design.processor = options.processor.value();
+  options.products.apply(design);
   radio::complete(design, options.days);
   if (options.gains.empty()) return;
   design.gains =
@@ -158,20 +153,12 @@ int print_graph(const Options& options) {
   plan_array(options, design);
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
-  std::string text = radio::write_graph(design);
-  Graph graph = parse_graph(text, "the graph", catalog);
-  design.moving_window = radio::needs_moving_window(radio::Correlator::in(graph));
-  if (design.moving_window) graph = parse_graph(text = radio::write_graph(design), "the graph", catalog);
+  const Graph graph = options.products.write(design, catalog);
   const auto correlator = radio::Correlator::in(graph);
-  radio::check_fringes(correlator);
-  write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
+  write_fully(STDOUT_FILENO, std::as_bytes(std::span(graph.text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);
-  if (const radio::Transform& made = correlator.transform; design.zoom) {
-    fmt::print(stderr, "{} channels of {} Hz, from {} to {} Hz\n", made.kept, correlator.channel_width_hz(),
-               correlator.channel_hz(0), correlator.channel_hz(made.kept - 1));
-  }
-  if (!design.simulated) options.processor.warn(graph, catalog, graph.rate);
+  if (!design.simulated) options.products.processor.warn(graph, catalog, graph.rate);
   if (correlator.outputs.size() > 1)
     fmt::print(stderr, "each sub-band has an output: {}\n", fmt::join(correlator.outputs, ", "));
   return 0;
@@ -262,18 +249,10 @@ void define_night(CLI::App& app, Options& options) {
 
 void define_graph(CLI::App& app, Options& options) {
   radio::Design& design = options.design;
-  app.add_option("--channels", design.channels, "A power of two, up to 32768")->capture_default_str();
-  app.add_option("--zoom", options.zoom_hz, "Spend them all on this part of the band, in Hz")
-      ->delimiter(',')
-      ->expected(2)
-      ->type_name("LOW,HIGH");
+  options.products.add_to(app);
   app.add_option("--frame", design.frame_bytes,
                  "Of an antenna; by default 32 for each channel, or 4096 with --zoom or over 4096 channels")
       ->type_name("BYTES");
-  app.add_option("--taps", design.taps, "Of the polyphase filter")->capture_default_str();
-  app.add_option("--integration", options.integration,
-                 "In rounds, a multiple of 8; by default 20000, or the nearest that suits the channels");
-  options.processor.add_to(app);
   app.add_option("--machines", design.machines, "How many to spread the corner turn over")
       ->check(CLI::Range(1, 100'000));
   app.add_option("--engines", design.engines,

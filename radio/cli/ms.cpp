@@ -21,7 +21,7 @@ Action define(CLI::App& app) {
   return [&app] { return hand_over(app); };
 }
 
-const Command kMs(Group::radio, "ms", "Write a correlator's output as a Measurement Set", define);
+const Command kMs(Group::radio, "ms", "Write a correlator's output as Measurement Sets", define);
 const Command kPicture(Group::radio, "picture", "Draw a FITS image of the sky as a PNG file", define);
 
 }  // namespace

@@ -42,6 +42,7 @@ Setup sky_setup(const Options& options) {
   const radio::SkyModel sky = options.sky.empty() ? radio::default_sky(radio::first_centre(correlator.scans))
                                                   : radio::parse_sky(read_file(options.sky), options.sky);
   setup.params["sources"] = radio::to_parameter(sky, correlator.feeds);
+  setup.params["pulses"] = sky.pulses;
   setup.params["beam"] = sky.beam_deg;
   setup.params["polarisation"] = setup.get("input") % static_cast<std::int64_t>(correlator.polarisations);
   try {

@@ -46,7 +46,9 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
   }
 }
 
-bool holds_visibilities(const Graph& graph, const LogSpec& output) { return graph.nodes[output.node].stage == "label"; }
+bool holds_visibilities(const Graph& graph, const LogSpec& output) {
+  return graph.nodes[output.node].stage == "label" && !holds_beam(graph, output);
+}
 
 // Takes the sub-band after the one that `correlator` has.
 void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator& correlator) {
@@ -91,6 +93,7 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   correlator.design = design_of(setup);
   correlator.lag = first_cell_round(setup);
   insist(cell_rounds(setup) == correlator.transform.cell_rounds(), "give all stages the same cell_rounds");
+  correlator.settling = value_or<std::int64_t>(setup, "settling", 1);
   correlator.integration_rounds = setup.get("integration");
   correlator.polarisations = setup.get("polarisations");
   read_antennas(setup, correlator);
@@ -103,6 +106,11 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
 }
 
 }  // namespace
+
+bool holds_beam(const Graph& graph, const LogSpec& output) {
+  const NodeSpec& node = graph.nodes[output.node];
+  return node.stage == "label" && graph.nodes[graph.links[node.inputs[0]].from].stage == "tied_beam";
+}
 
 bool Correlator::is_in(const Graph& graph) {
   return std::ranges::any_of(graph.nodes, is_filter_bank) &&
@@ -161,6 +169,13 @@ double Correlator::channel_hz(std::size_t channel) const {
 double Correlator::middle_seconds(std::uint64_t integration) const {
   return (static_cast<double>(integration) + 0.5) * static_cast<double>(integration_rounds) * round_seconds() -
          static_cast<double>(held_back) / observation.bandwidth_hz;
+}
+
+Rounds Correlator::output_rounds(Rounds sampled) const {
+  const Round begins = divide_up(sampled.first, integration_rounds) * integration_rounds;
+  const Round links = lag - (transform.cell_rounds() - 1);
+  return {begins > settling ? begins - settling + links : 0,
+          sampled.end == kForever ? kForever : first_slice(divide_up(sampled.end, integration_rounds))};
 }
 
 }  // namespace tidelock::radio

@@ -40,6 +40,8 @@ struct Correlator {
   double middle_seconds(std::uint64_t integration) const;
   // The output's round that holds the first slice of an integration. All earlier integrations are complete by then.
   Round first_slice(std::uint64_t integration) const { return lag + (integration + 1) * integration_rounds; }
+  // Those that a run must save to have the integrations that begin within a span of the antennas' rounds.
+  Rounds output_rounds(Rounds sampled) const;
 
   Observation observation;
   bool real = false;
@@ -66,8 +68,11 @@ struct Correlator {
   std::uint32_t design = 0;  // As its labels have it.
   std::size_t frame_bytes = 0;
   Round integration_rounds = 0;
-  Round lag = 0;  // From the antennas to the output, with the time that it takes to fill a cell.
+  Round lag = 0;       // From the antennas to the output, with the time that it takes to fill a cell.
+  Round settling = 1;  // Before new filter banks have filled.
   std::vector<Engine> engines;
 };
+
+bool holds_beam(const Graph& graph, const LogSpec& output);
 
 }  // namespace tidelock::radio

@@ -34,6 +34,13 @@ std::vector<std::string> Design::input_names() const {
   return names;
 }
 
+std::size_t Design::geometric_delay() const {
+  double furthest = 0;
+  for (const Station& antenna : layout)
+    furthest = std::max(furthest, std::sqrt(dot(antenna.position, antenna.position)));
+  return static_cast<std::size_t>(furthest / kLightSpeed * observation.bandwidth_hz) + 1;
+}
+
 void complete(Design& design, std::size_t days) {
   insist(design.polarisations == 1 || design.polarisations == 2, "give 1 or 2 polarisations");
   const std::size_t inputs = design.layout.size() * design.polarisations;
@@ -47,6 +54,12 @@ void complete(Design& design, std::size_t days) {
              (design.spectrum_stages.empty() && design.array_stages.empty()),
          "a spectrum or array stage needs every channel in every round: give no zoom, and a frame of 32 bytes for each "
          "channel");
+  insist(design.beam_average == 0 || kSpectraPerRound % design.beam_average == 0,
+         "average a beam over 1, 2, 4, 8 or 16 spectra");
+  for (const Beam& beam : design.beams) {
+    insist(std::ranges::count(design.beams, beam.name, &Beam::name) == 1 && !beam.name.starts_with("visibilities"),
+           fmt::format("the name '{}' is taken; give each beam its own", beam.name));
+  }
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
   insist(std::ranges::all_of(design.telescope, [](char c) { return c >= ' ' && c <= '~' && c != '\''; }),
          "write the telescope's name in ASCII, with no apostrophe");

@@ -4,6 +4,7 @@
 #include <optional>
 #include <tidelock/processor.hpp>
 
+#include "radio/correlator/beams.hpp"
 #include "radio/correlator/layout.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/correlator/sky_model.hpp"
@@ -40,6 +41,7 @@ struct Design {
   std::optional<ZoomRange> zoom;
   std::size_t taps = 4;
   Round integration = 20000;
+  Round begins = 0;                         // Earlier integrations are labelled idle.
   std::size_t machines = 0;                 // To spread the work over; 0 if that is not known.
   Processor processor = Processor::avx512;  // The slowest kind that they have.
   std::size_t engines = 0;                  // 0 for as many as real time and the machines need.
@@ -47,6 +49,14 @@ struct Design {
       0;  // Among which the visibilities are divided by frequency; 0 for as many as the machines need.
   std::size_t spare_delay = 1024;  // Samples that corrections may add to the geometric delays.
   std::vector<Correction> gains;   // By channel.
+  // For another run's orders and gains: into how many channels they divide the band, and each input's number in them.
+  std::size_t gain_channels = 0;
+  std::vector<std::size_t> known_as;
+  double kurtosis_sigmas = 0;  // Beyond which interference is flagged; 0 for never.
+
+  std::vector<Beam> beams;
+  std::size_t beam_average =
+      0;  // Spectra in each of their samples; 0 for a round's worth, or as many as an engine has.
 
   std::optional<SkyModel> simulated;  // With a sky, the antennas are stages. Without, they are logged feeds.
   std::uint32_t seed = 0;
@@ -68,6 +78,7 @@ struct Design {
   std::optional<double> latency_s;  // The sum of the delays on the longest path; see spans.hpp.
 
   std::vector<std::string> input_names() const;
+  std::size_t geometric_delay() const;  // The most that any antenna can have, in samples.
   Transform transform() const { return choose_transform(channels, frame_bytes, zoom, observation, real); }
   double round_seconds() const { return transform().round_seconds(observation); }
   ScanClock clock() const { return {observation, round_seconds(), integration}; }

@@ -2,6 +2,7 @@
 
 #include "graph/stage_state.hpp"
 #include "radio/correlator/scans.hpp"
+#include "radio/stages/filter_bank.hpp"
 #include "radio/stages/orders.hpp"
 
 namespace tidelock::radio {
@@ -11,7 +12,7 @@ bool is_filter_bank(const NodeSpec& node) { return node.stage == "filter_bank"; 
 
 bool takes_orders(const NodeSpec& node) {
   if (is_filter_bank(node)) return node.inputs.size() > 1;
-  return node.stage == "label" && node.params.at("control") == Value(true);
+  return (node.stage == "label" || node.stage == "tied_beam") && node.params.at("control") == Value(true);
 }
 
 // Reads what a label stage lists first.
@@ -48,7 +49,7 @@ std::multimap<std::string, std::int64_t> inputs_of(const Graph& graph) {
     const NodeSpec* antenna = &node;
     for (std::size_t hops = 0; !antenna->inputs.empty() && hops < graph.nodes.size(); ++hops)
       antenna = &graph.nodes[graph.links[antenna->inputs[0]].from];
-    numbers.emplace(antenna->name, std::get<std::int64_t>(node.params.at("input")));
+    numbers.emplace(antenna->name, known_as({node.params}));
   }
   return numbers;
 }
@@ -119,10 +120,10 @@ void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Gra
     if (!takes_orders(node)) continue;
     LoggedOrders own;
     if (is_filter_bank(node)) {
-      std::ranges::merge(for_all, for_one[std::get<std::int64_t>(node.params.at("input"))], std::back_inserter(own), {},
-                         &LoggedOrder::round, &LoggedOrder::round);
+      std::ranges::merge(for_all, for_one[known_as({node.params})], std::back_inserter(own), {}, &LoggedOrder::round,
+                         &LoggedOrder::round);
     }
-    node.params["orders"] = to_parameter(is_filter_bank(node) ? own : orders);
+    node.params["orders"] = to_parameter(is_filter_bank(node) ? own : node.stage == "label" ? orders : for_all);
   }
 }
 

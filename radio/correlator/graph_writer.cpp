@@ -8,6 +8,7 @@
 #include "radio/correlator/source_template.hpp"
 #include "radio/correlator/spans.hpp"
 #include "radio/stages/control.hpp"
+#include "radio/stages/kurtosis.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -64,6 +65,7 @@ class Writer {
     }
     link_readers();
     for (std::size_t output = 0; output < division_.outputs; ++output) add_label(output, path);
+    for (const Beam& beam : design_.beams) add_beam_label(beam);
     for (const UserStage& stage : design_.array_stages) {
       node("gather_" + stage.type.name, "gather", "");
       output(stage.type.name, "gather_" + stage.type.name, design_.channels * stage.channel_bytes);
@@ -89,13 +91,7 @@ class Writer {
     return division_.time_slices == 1 ? "" : fmt::format(", time_slices = {}", division_.time_slices);
   }
 
-  std::size_t max_delay() const {
-    double furthest = 0;
-    for (const Station& antenna : design_.layout)
-      furthest = std::max(furthest, std::sqrt(dot(antenna.position, antenna.position)));
-    return static_cast<std::size_t>(furthest / kLightSpeed * design_.observation.bandwidth_hz) + 1 +
-           design_.spare_delay;
-  }
+  std::size_t max_delay() const { return design_.geometric_delay() + design_.spare_delay; }
 
   std::string head() const {
     const Observation& shared = design_.observation;
@@ -113,7 +109,21 @@ class Writer {
     if (transform_.is_zoom()) text += fmt::format("zoom = [{}, {}]\n", transform_.first_kept, transform_.kept);
     if (design_.simulated)
       text += fmt::format("sources = {}\n", table_of(to_parameter(*design_.simulated, design_.feeds), 6));
-    return text;
+    if (design_.simulated && !design_.simulated->pulses.empty())
+      text += fmt::format("pulses = {}\n", table_of(design_.simulated->pulses, 5));
+    if (design_.begins != 0) text += fmt::format("begins = {}\n", design_.begins);
+    if (design_.gain_channels != 0) text += fmt::format("gain_channels = {}\n", design_.gain_channels);
+    if (design_.kurtosis_sigmas != 0) text += fmt::format("kurtosis = {}\n", design_.kurtosis_sigmas);
+    return design_.beams.empty() ? text : text + beams_head();
+  }
+
+  std::string beams_head() const {
+    std::vector<double> directions;
+    std::vector<double> positions;
+    for (const Beam& beam : design_.beams)
+      directions.insert(directions.end(), {beam.towards.ra_deg, beam.towards.dec_deg});
+    for (const Station& antenna : design_.layout) std::ranges::copy(antenna.position, std::back_inserter(positions));
+    return fmt::format("directions = {}\npositions = {}\n", table_of(directions, 2), table_of(positions, 3));
   }
 
   // An antenna's polarisation, its filter bank, and the user's stages on either side of that.
@@ -135,9 +145,10 @@ class Writer {
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
     Node filter = {"filter_" + name, voltages.path + spans_.hop};
     node(filter.name, "filter_bank",
-         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}", place, design_.real, design_.taps,
+         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}{}", place, design_.real, design_.taps,
                      max_delay(), filter.path.delay, time_slices(), bandpass_of(input),
-                     design_.moving_window ? ", moving_window = true" : ""));
+                     design_.moving_window ? ", moving_window = true" : "",
+                     design_.known_as.empty() ? "" : fmt::format(", known_as = {}", design_.known_as[input])));
     link(voltages.name, filter.name, frame_bytes());
     link_control(filter);
     if (design_.spectrum_stages.empty()) return filter;
@@ -173,8 +184,7 @@ class Writer {
 
   // Returns the node that has its results.
   Node add_band(std::size_t band) {
-    if (division_.time_slices > 1) return add_sliced_engines(band);
-    return design_.array_stages.empty() ? add_engine(band, band) : add_engine_and_array_stages(band);
+    return division_.time_slices > 1 ? add_sliced_engines(band) : add_engine(band, band);
   }
 
   Node add_reader(const std::string& name, std::size_t band) {
@@ -204,6 +214,7 @@ class Writer {
   }
 
   Node add_engine(std::size_t number, std::size_t band) {
+    if (!design_.array_stages.empty() || !design_.beams.empty()) return add_engine_with_others(number, band);
     Node engine = add_reader(fmt::format("engine{}", number), band);
     engine_node(engine, band);
     return engine;
@@ -222,11 +233,11 @@ class Writer {
   }
 
   // One node takes the band off the network for all of them.
-  Node add_engine_and_array_stages(std::size_t band) {
+  Node add_engine_with_others(std::size_t number, std::size_t band) {
     const std::size_t width = division_.width(band);
-    const Node whole = add_reader(fmt::format("band{}", band), band);
-    node(whole.name, "corner_turn", fmt::format("channels = {}", width));
-    Node engine = {fmt::format("engine{}", band), whole.path + spans_.hop};
+    const Node whole = add_reader(fmt::format("band{}", number), band);
+    node(whole.name, "corner_turn", fmt::format("channels = {}{}", width, time_slices()));
+    Node engine = {fmt::format("engine{}", number), whole.path + spans_.hop};
     engine_node(engine, band);
     link(whole.name, engine.name, inputs() * share_bytes(band));
     for (const UserStage& stage : design_.array_stages) {
@@ -236,7 +247,42 @@ class Writer {
       link(whole.name, name, inputs() * share_bytes(band));
       link(name, "gather_" + stage.type.name, width * stage.channel_bytes, spans_.deep);
     }
+    if (design_.beams.empty()) return engine;
+    const Node former = {fmt::format("beams{}", number), engine.path};
+    link(whole.name, former.name, inputs() * share_bytes(band));
+    add_beam_former(former, band);
     return engine;
+  }
+
+  void add_beam_former(const Node& former, std::size_t band) {
+    const std::size_t spectra = kSpectraPerRound / division_.time_slices;
+    const std::size_t average = design_.beam_average != 0
+                                    ? design_.beam_average
+                                    : std::clamp<std::size_t>(kSpectraPerRound / transform_.cell_rounds(), 1, spectra);
+    insist(average <= spectra,
+           fmt::format(
+               "engines that divide time average a beam over {} spectra at most; `tidelock beam --average` does more",
+               spectra));
+    node(former.name, "tied_beam",
+         fmt::format(
+             "channels = {}, first_channel = {}, band_channels = {}, real = {}, polarisations = {}, average = {}, "
+             "held_back = {}, lag = {}, control = {}{}",
+             channels(band), transform_.first_kept + first_channel(band), transform_.channels, design_.real,
+             design_.polarisations, average, max_delay() + (design_.taps - 1) * transform_.channels / 2,
+             former.path.delay, design_.control, time_slices()));
+    link_control(former);
+    const std::size_t bytes = division_.width(band) * spectra / average * sizeof(float);
+    for (const Beam& beam : design_.beams) link(former.name, "label_" + beam.name, bytes, spans_.deep);
+    beam_bytes_ += bytes;
+    beam_lag_ = (former.path + spans_.deep).delay;
+  }
+
+  void add_beam_label(const Beam& beam) {
+    const std::string so_far = head() + nodes_;
+    node("label_" + beam.name, "label",
+         fmt::format("lag = {}, design = {}, graph_checksum = 0", beam_lag_,
+                     checksum(std::as_bytes(std::span(so_far)))));
+    output(beam.name, "label_" + beam.name, sizeof(Label) + beam_bytes_);
   }
 
   std::string numbered(const char* name, std::size_t output) const {
@@ -244,7 +290,8 @@ class Writer {
   }
 
   Round settling() const {
-    return transform_.cell_rounds() + divide_up(2 * max_delay() * sizeof(Sample), frame_bytes());
+    const std::size_t cells = design_.kurtosis_sigmas != 0 ? KurtosisFlagger::kWindowCells : 1;
+    return cells * transform_.cell_rounds() + divide_up(2 * max_delay() * sizeof(Sample), frame_bytes());
   }
   Round expires() const { return std::llround(design_.observation.lasts_seconds() / design_.round_seconds()); }
 
@@ -314,6 +361,8 @@ class Writer {
   const Spans spans_;
   std::vector<Node> spectra_;  // By input: the node whose ports go to the engines.
   std::vector<Readers> readers_;
+  Round beam_lag_ = 0;
+  std::size_t beam_bytes_ = 0;  // Of each beam, from all bands.
   std::string nodes_;
   std::string links_;
   std::string outputs_;

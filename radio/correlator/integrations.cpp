@@ -15,35 +15,18 @@ Reception Integration::reception(std::size_t channel, std::size_t input) const {
 }
 
 Integrations::Integrations(const Correlator& correlator)
-    : correlator_(correlator), results_(correlator.output_channels * channel_result_bytes(correlator.inputs.size())) {
+    : correlator_(correlator),
+      labels_(correlator.output, "visibilities", correlator.design),
+      results_(correlator.output_channels * channel_result_bytes(correlator.inputs.size())) {
   current_.inputs = correlator.inputs.size();
-  current_.spectra = correlator.integration_rounds * kSpectraPerRound;
+  current_.spectra = correlator.integration_rounds / correlator.transform.cell_rounds() * kSpectraPerRound;
   current_.visibilities.resize(correlator.output_channels * baseline_count(correlator.inputs.size()));
   current_.saturated.resize(correlator.output_channels * correlator.inputs.size());
 }
 
-Label Integrations::read_label(ByteView frame) {
-  TL_ASSERT(frame.size() == correlator_.frame_bytes);
-  Label label;
-  std::memcpy(static_cast<void*>(&label), frame.data(), sizeof label);
-  if (label.tag != Label::kTag || label.round >= kForever || !in_range(label.scan)) {
-    throw BadInput(fmt::format("byte {} of the input begins no frame of visibilities; give it output '{}'",
-                               (rounds_.end - rounds_.first) * frame.size(), correlator_.output));
-  }
-  if (label.design != correlator_.design) {
-    throw BadInput("these visibilities are from another graph; give the very file that was run");
-  }
-  if (rounds_.empty()) rounds_ = {label.round, label.round};
-  if (label.round != rounds_.end) {
-    throw BadInput(fmt::format("the input goes from round {} to round {}; give it the rounds in order, with no gap",
-                               rounds_.end - 1, label.round));
-  }
-  ++rounds_.end;
-  return label;
-}
-
 const Integration* Integrations::add(ByteView frame) {
-  const Label label = read_label(frame);
+  TL_ASSERT(frame.size() == correlator_.frame_bytes);
+  const Label& label = label_ = labels_.read(frame);
   if (label.round < correlator_.first_slice(0)) return nullptr;
   const Round since = label.round - correlator_.first_slice(0);
   const std::size_t slice = since % correlator_.integration_rounds;

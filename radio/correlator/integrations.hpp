@@ -2,6 +2,7 @@
 #pragma once
 
 #include "radio/correlator/correlator.hpp"
+#include "radio/correlator/labels.hpp"
 
 namespace tidelock::radio {
 
@@ -42,14 +43,14 @@ class Integrations {
   // Takes the next frame. Returns the integration that this completes, if any, which holds until another is complete.
   // Throws BadInput if the frame is not this correlator's, or does not follow the last.
   const Integration* add(ByteView frame);
-  Rounds rounds() const { return rounds_; }  // Those that it has taken.
+  const Label& last_label() const { return label_; }
 
  private:
-  Label read_label(ByteView frame);
   void unpack();
 
   const Correlator& correlator_;
-  Rounds rounds_;
+  LabelReader labels_;
+  Label label_;
   std::vector<std::byte> results_;  // By channel.
   Integration current_;
   bool filling_ = false;

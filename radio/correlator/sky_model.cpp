@@ -32,6 +32,9 @@ SkyModel parse_sky(const std::string& json, const std::string& path) {
                              source.value("u", 0.0),
                              source.value("v", 0.0)});
     }
+    for (const nlohmann::json& pulse : file.value("pulses", nlohmann::json::array())) {
+      for (const char* key : {"ra_deg", "dec_deg", "flux", "at_s", "dm"}) sky.pulses.push_back(pulse.at(key));
+    }
     return sky;
   } catch (const nlohmann::json::exception& error) {
     throw BadInput(fmt::format(R"({}: {}; write {{"sources": [{{"ra_deg": 200, "dec_deg": -40, "flux": 0.2}}]}})", path,

@@ -1,5 +1,6 @@
 // Point sources, and their file: {"sources": [{"ra_deg": 200.0, "dec_deg": -40.0, "flux": 0.2}]}.
-// A source may also have Stokes "q", "u" and "v", and the file a "beam_deg".
+// A source may also have Stokes "q", "u" and "v", and the file a "beam_deg", and "pulses", which also have "at_s" and
+// "dm".
 #pragma once
 
 #include <string>
@@ -20,7 +21,8 @@ struct Source {
 
 struct SkyModel {
   std::vector<Source> sources;
-  double beam_deg = 180;  // The antennas hear only what is this near to the centre of the scan.
+  double beam_deg = 180;       // The antennas hear only what is this near to the centre of the scan.
+  std::vector<double> pulses;  // As the sky stage takes them.
 };
 
 // Degrees east and north of `centre`, as they appear on the sky.

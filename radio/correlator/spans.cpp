@@ -17,8 +17,8 @@ Span half_full(Round delay) { return {delay, 2 * delay}; }
 // On the longest path, but for the two deep ones.
 Round count_hops(const Design& design, const Division& division) {
   const std::size_t after_filter = design.spectrum_stages.size() + (design.spectrum_stages.empty() ? 0 : 1);
-  const bool has_two_after_turn = division.time_slices > 1 || !design.array_stages.empty();
-  return design.voltage_stages.size() + 1 + after_filter + (has_two_after_turn ? 1 : 0);
+  const bool shares_band = !design.array_stages.empty() || !design.beams.empty();
+  return design.voltage_stages.size() + 1 + after_filter + (shares_band ? 1 : 0) + (division.time_slices > 1 ? 1 : 0);
 }
 
 // On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup.

@@ -1,4 +1,5 @@
 // The commands that `tidelock` hands over to `tidelock-ms`.
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <atomic>
@@ -7,6 +8,9 @@
 #include <cstring>
 
 #include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "linux/cluster/cluster_reader.hpp"
+#include "linux/cluster/described_run.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "radio/ms/exporter.hpp"
 #include "radio/ms/picture.hpp"
@@ -17,7 +21,9 @@ namespace {
 struct SetOptions {
   std::string graph;
   std::string to;
-  std::string run;
+  ClusterOptions cluster;
+  std::string output;
+  bool follow = false;
   std::optional<Round> from;
   radio::Flagging flagging;
 };
@@ -44,45 +50,75 @@ void without_interruption(const std::function<void()>& write) {
   if (const int signal = state.fetch_and(~kIsWriting) & ~kIsWriting) end_by(signal);
 }
 
-int write_set(const SetOptions& options) {
-  const Graph graph = load_graph(options.graph).graph;
-  // The first label says which output this is, and so how large its frames are.
-  radio::Label label;
-  std::size_t got = std::fread(static_cast<void*>(&label), 1, sizeof label, stdin);
-  radio::Exporter exporter(graph, label, options.run.empty() ? graph.name : options.run, options.to, options.flagging);
-  if (got == sizeof label && label.tag == radio::Label::kTag && options.from.value_or(label.round) != label.round) {
-    throw BadInput(fmt::format("the input begins with round {}; leave out --from", label.round));
-  }
+radio::Exporter::Options export_options(const SetOptions& options, const std::string& run) {
   for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
     if (std::signal(signal, note_signal) == SIG_IGN) std::signal(signal, SIG_IGN);
   }
+  return {run, options.to, options.flagging, without_interruption,
+          [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
+}
+
+int export_standard_input(const SetOptions& options) {
+  const Graph graph = load_graph(options.graph).graph;
+  static std::array<char, kMiB> buffer;
+  std::setvbuf(stdin, buffer.data(), _IOFBF, buffer.size());
+  fcntl(STDIN_FILENO, F_SETPIPE_SZ, buffer.size());
+  // The first label says which output this is, and so how large its frames are.
+  radio::Label label;
+  std::size_t got = std::fread(static_cast<void*>(&label), 1, sizeof label, stdin);
+  const std::string& run = options.cluster.run.name;
+  radio::Exporter exporter(radio::Correlator::that_made(label, graph), graph,
+                           export_options(options, run.empty() ? graph.name : run));
+  if (got == sizeof label && label.tag == radio::Label::kTag && options.from.value_or(label.round) != label.round) {
+    throw BadInput(fmt::format("the input begins with round {}; leave out --from", label.round));
+  }
   std::vector<std::byte> frame(exporter.correlator().frame_bytes);
   std::memcpy(frame.data(), &label, got);
-  for (; (got += std::fread(frame.data() + got, 1, frame.size() - got, stdin)) == frame.size(); got = 0) {
-    without_interruption([&] { exporter.add(frame); });
-  }
-  state |= kIsWriting;  // Until it has closed the set.
+  for (; (got += std::fread(frame.data() + got, 1, frame.size() - got, stdin)) == frame.size(); got = 0)
+    exporter.add(frame);
   if (std::ferror(stdin) != 0) throw Failure("cannot read standard input");
   if (got != 0) {
     throw BadInput(
         fmt::format("the input ends inside a frame; is it output '{}' of this graph?", exporter.correlator().output));
   }
-  for (const std::string& line : exporter.finish()) fmt::print(stderr, "{}\n", line);
+  exporter.finish();
+  return 0;
+}
+
+int export_run(const SetOptions& options) {
+  ClusterLocation cluster = options.cluster;
+  const DescribedRun run = DescribedRun::at(cluster);
+  radio::Exporter exporter(radio::Correlator::in(run.graph, options.output), run.graph,
+                           export_options(options, run.plan.name));
+  const std::string& output = exporter.correlator().output;
+  ClusterReader reader(cluster, output, false, {options.from.value_or(run.first_kept(output)), kForever},
+                       options.follow);
+  while (const auto frames = reader.next()) {
+    for (Round round = frames->first; round < frames->end(); ++round) exporter.add(frames->at(round));
+  }
+  exporter.finish();
   return 0;
 }
 
 Action define_ms(CLI::App& app) {
   const auto options = std::make_shared<SetOptions>();
-  app.add_option("graph", options->graph, "The correlator's graph file")->required();
-  app.add_option("--to", options->to, "The Measurement Set to make")->required();
-  app.add_option("--run", options->run, "The run's name, to record; by default, the graph's");
-  app.add_option("--from", options->from, "Refuse an input that begins with any other round")->check(is_round());
+  options->cluster.add_to(app);
+  auto* graph =
+      app.add_option("graph", options->graph, "In place of a cluster: the graph file of the output on standard input");
+  app.add_option("--to", options->to,
+                 "The Measurement Set to make; with {scan} and perhaps {field} in it, one for each scan")
+      ->required();
+  app.add_option("--output", options->output, "If the run has several sub-bands; by default, the first")
+      ->excludes(graph);
+  app.add_flag("--follow", options->follow, "Wait for more, until the end of the run")->excludes(graph);
+  app.add_option("--from", options->from, "The output's first round. Standard input must begin with it")
+      ->check(is_round());
   app.add_option("--flag-edges", options->flagging.edge_channels, "Flag this many channels at each end of the band");
   app.add_option("--max-saturated", options->flagging.max_saturated,
                  "Flag an input's channel in an integration if more than this share of it was saturated")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1.0));
-  return [options] { return write_set(*options); };
+  return [options] { return options->graph.empty() ? export_run(*options) : export_standard_input(*options); };
 }
 
 struct PictureOptions {
@@ -103,8 +139,7 @@ Action define_picture(CLI::App& app) {
   };
 }
 
-const Command kMs(Group::radio, "ms", "Write a correlator's output, from standard input, as a Measurement Set",
-                  define_ms);
+const Command kMs(Group::radio, "ms", "Write a correlator's output as Measurement Sets", define_ms);
 const Command kPicture(Group::radio, "picture", "Draw a FITS image of the sky as a PNG file", define_picture);
 
 }  // namespace

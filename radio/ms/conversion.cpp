@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <thread>
 
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
@@ -17,47 +18,79 @@ Vector offset_of(const Correlator& correlator, std::size_t antenna) {
   return correlator.observation.earth_fixed(correlator.inputs[antenna * correlator.polarisations].position);
 }
 
-// [channels][inputs]: what each input contributes to the weight of its products, or 0 where it is flagged. A product's
+// [inputs][channels]: what each input contributes to the weight of its products, or 0 where it is flagged. A product's
 // noise goes by the powers of its two inputs. An input with no power has heard nothing.
 std::vector<double> weigh_inputs(const Correlator& correlator, const Integration& integration,
                                  const Flagging& flagging) {
   const double independent = std::sqrt(noise_bandwidth(correlator.taps));
-  std::vector<double> factors;
+  std::vector<double> factors(correlator.inputs.size() * correlator.output_channels);
   for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
     const std::size_t in_band = correlator.transform.first_kept + correlator.first_channel + channel;
     const bool at_edge = std::min(in_band, correlator.transform.channels - 1 - in_band) < flagging.edge_channels;
     for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
       const Reception own = integration.reception(channel, input);
-      factors.push_back(at_edge || flagging.is_too_saturated(own) || own.power() == 0 ? 0 : independent / own.power());
+      factors[input * correlator.output_channels + channel] =
+          at_edge || flagging.is_too_saturated(own) || own.power() == 0 ? 0 : independent / own.power();
     }
   }
   return factors;
 }
 
+std::size_t row_of(std::size_t antennas, std::size_t first, std::size_t second) {
+  return first * antennas + second - baseline_count(first);
+}
+
 // Product PQ is P of the first antenna times conj(Q of the second). The engines conjugate the lower input instead.
-void add_products(const Correlator& correlator, const Integration& integration, const std::vector<double>& factors,
-                  MeasurementSet::Row& row) {
-  const std::size_t inputs = correlator.inputs.size();
+// `good` is room for a weight of each channel.
+void fill_row(const Correlator& correlator, const Integration& integration, const std::vector<double>& factors,
+              std::size_t row, std::span<float> good, MeasurementSet::Moment& moment) {
+  const std::size_t channels = correlator.output_channels;
   const std::size_t feeds = correlator.polarisations;
-  double spectra = 0;
-  double values = 0;
-  for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
-    for (std::size_t product = 0; product < feeds * feeds; ++product) {
-      const std::size_t p = row.first * feeds + product / feeds;
-      const std::size_t q = row.second * feeds + product % feeds;
+  const std::size_t products = feeds * feeds;
+  std::uint64_t spectra = 0;
+  std::size_t values = 0;
+  for (std::size_t product = 0; product < products; ++product) {
+    const std::size_t p = moment.first[row] * feeds + product / feeds;
+    const std::size_t q = moment.second[row] * feeds + product % feeds;
+    // The noise of two inputs' product is divided between its two parts. An input's own power is real.
+    const double parts = p == q ? 1 : 2;
+    std::size_t count = 0;
+    for (std::size_t channel = 0; channel < channels; ++channel) {
       const Visibility& sum = integration.at(channel, std::min(p, q), std::max(p, q));
-      row.data.push_back(std::complex(sum.re, p < q ? -sum.im : sum.im) /
-                         static_cast<float>(kNominalPower * std::max(sum.weight, 1U)));
-      // The noise of two inputs' product is divided between its two parts. An input's own power is real.
-      const double parts = p == q ? 1 : 2;
-      const double weight = parts * sum.weight * factors[channel * inputs + p] * factors[channel * inputs + q];
-      row.weights.push_back(static_cast<float>(weight));
+      const std::size_t at = (row * channels + channel) * products + product;
+      moment.data[at] =
+          std::complex(sum.re, p < q ? -sum.im : sum.im) / static_cast<float>(kNominalPower * std::max(sum.weight, 1U));
+      const double weight = parts * sum.weight * factors[p * channels + channel] * factors[q * channels + channel];
+      moment.weights[at] = static_cast<float>(weight);
       if (weight == 0) continue;
       spectra += sum.weight;
-      ++values;
+      good[count++] = static_cast<float>(weight);
     }
+    std::ranges::nth_element(good.first(count), good.begin() + count / 2);
+    moment.medians[row * products + product] = count == 0 ? 0 : good[count / 2];
+    values += count;
   }
-  if (values > 0) row.exposure = spectra / values / correlator.channel_width_hz();
+  moment.exposures[row] =
+      values == 0 ? 0 : static_cast<double>(spectra) / static_cast<double>(values) / correlator.channel_width_hz();
+}
+
+// In the engines' order of baselines, so that each cache line of theirs is fetched once.
+void fill_rows(const Correlator& correlator, const Integration& integration, const Flagging& flagging,
+               MeasurementSet::Moment& moment) {
+  constexpr std::size_t kValuesForAThread = 1 << 18;
+  const std::vector<double> factors = weigh_inputs(correlator, integration, flagging);
+  const std::size_t antennas = correlator.antennas();
+  const std::size_t threads = std::clamp<std::size_t>(moment.data.size() / kValuesForAThread, 1, 8);
+  const auto fill_share = [&](std::size_t share) {
+    std::vector<float> good(correlator.output_channels);
+    for (std::size_t second = share; second < antennas; second += threads) {
+      for (std::size_t first = 0; first <= second; ++first)
+        fill_row(correlator, integration, factors, row_of(antennas, first, second), good, moment);
+    }
+  };
+  std::vector<std::jthread> helpers;
+  for (std::size_t share = 1; share < threads; ++share) helpers.emplace_back(fill_share, share);
+  fill_share(0);
 }
 
 }  // namespace
@@ -86,34 +119,42 @@ MeasurementSet::Description describe(const Correlator& correlator) {
   return description;
 }
 
-MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration& integration,
-                                 const Flagging& flagging) {
+void convert(const Correlator& correlator, const Integration& integration, const Flagging& flagging,
+             MeasurementSet::Moment& moment) {
   const Observation& observation = correlator.observation;
   const Scan& scan = integration.scan;
   const double seconds = correlator.middle_seconds(integration.index);
-  MeasurementSet::Moment moment = {
-      .time = mjd_seconds(observation, seconds),
-      .interval = static_cast<double>(correlator.integration_rounds) * correlator.round_seconds(),
-      .scan = static_cast<int>(scan.number),
-      .is_calibrator = scan.intent == Intent::calibrator,
-      .field = std::string(field_name(scan)),
-      .ra_rad = scan.centre.ra_deg * kPi / 180,
-      .dec_rad = scan.centre.dec_deg * kPi / 180};
+  moment.time = mjd_seconds(observation, seconds);
+  moment.interval = static_cast<double>(correlator.integration_rounds) * correlator.round_seconds();
+  moment.scan = static_cast<int>(scan.number);
+  moment.is_calibrator = scan.intent == Intent::calibrator;
+  moment.field = field_name(scan);
+  moment.ra_rad = scan.centre.ra_deg * kPi / 180;
+  moment.dec_rad = scan.centre.dec_deg * kPi / 180;
+
+  const std::size_t antennas = correlator.antennas();
+  const std::size_t rows = baseline_count(antennas);
+  moment.first.resize(rows);
+  moment.second.resize(rows);
+  moment.uvw.resize(3 * rows);
+  moment.exposures.resize(rows);
+  moment.medians.resize(rows * correlator.polarisations * correlator.polarisations);
+  moment.weights.resize(moment.medians.size() * correlator.output_channels);
+  moment.data.resize(moment.weights.size());
+
   const Earth earth(observation, observation.site(), seconds);
   std::vector<Vector> uvw;
-  for (std::size_t antenna = 0; antenna < correlator.antennas(); ++antenna) {
+  for (std::size_t antenna = 0; antenna < antennas; ++antenna) {
     uvw.push_back(earth.uvw(offset_of(correlator, antenna), scan.centre));
   }
-  const std::vector<double> factors = weigh_inputs(correlator, integration, flagging);
-  for (int first = 0; first < std::ssize(uvw); ++first) {
-    for (int second = first; second < std::ssize(uvw); ++second) {
-      const Vector& one = uvw[first];
-      const Vector& other = uvw[second];
-      moment.rows.push_back({first, second, {one[0] - other[0], one[1] - other[1], one[2] - other[2]}});
-      add_products(correlator, integration, factors, moment.rows.back());
+  for (std::size_t first = 0, row = 0; first < antennas; ++first) {
+    for (std::size_t second = first; second < antennas; ++second, ++row) {
+      moment.first[row] = static_cast<int>(first);
+      moment.second[row] = static_cast<int>(second);
+      for (std::size_t axis = 0; axis < 3; ++axis) moment.uvw[3 * row + axis] = uvw[first][axis] - uvw[second][axis];
     }
   }
-  return moment;
+  fill_rows(correlator, integration, flagging, moment);
 }
 
 }  // namespace tidelock::radio

@@ -22,7 +22,8 @@ MeasurementSet::Description describe(const Correlator& correlator);
 
 // A row for each pair of antennas. The data is the mean product, where 1 is the power of a receiver at its nominal
 // level. A weight is 1 / the variance, by the radiometer equation and the inputs' measured powers.
-MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration& integration,
-                                 const Flagging& flagging);
+// It uses the memory that `moment` has, and for a large array several threads.
+void convert(const Correlator& correlator, const Integration& integration, const Flagging& flagging,
+             MeasurementSet::Moment& moment);
 
 }  // namespace tidelock::radio

@@ -1,38 +1,104 @@
 #include "radio/ms/exporter.hpp"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 
 namespace tidelock::radio {
 
-Exporter::Exporter(const Graph& graph, const Label& first, std::string run, std::string path, Flagging flagging)
-    : correlator_(Correlator::that_made(first, graph)),
-      run_(std::move(run)),
-      path_(std::move(path)),
+namespace {
+
+void insist_is_free(const std::string& path) {
+  insist(!std::filesystem::exists(path), path + " exists; remove it, or name another");
+}
+
+}  // namespace
+
+Exporter::Exporter(Correlator correlator, const Graph& graph, Options options)
+    : correlator_(std::move(correlator)),
+      options_(std::move(options)),
       graph_sha256_(sha256(std::as_bytes(std::span(graph.text)))),
-      flagging_(flagging),
-      integrations_(correlator_),
-      losses_(correlator_.inputs.size()) {
-  insist(!std::filesystem::exists(path_), path_ + " exists; remove it, or name another");
+      integrations_(correlator_) {
+  insist(is_by_scan() || options_.path.find("{field}") == std::string::npos,
+         "a field may have several scans, so put {scan} in the name too");
+  insist_is_free(options_.path);
+}
+
+bool Exporter::is_by_scan() const { return options_.path.find("{scan}") != std::string::npos; }
+
+std::string Exporter::path_of(const Scan& scan) const {
+  std::string field(field_name(scan));
+  std::ranges::replace_if(
+      field, [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '+' && letter != '-'; }, '_');
+  std::string path = options_.path.substr(0, options_.path.find_last_not_of('/') + 1);
+  boost::replace_all(path, "{scan}", std::to_string(scan.number));
+  boost::replace_all(path, "{field}", field);
+  return path;
 }
 
 void Exporter::add(ByteView frame) {
   const Integration* integration = integrations_.add(frame);
-  sha256_.add(frame);
-  if (integration == nullptr || integration->scan.intent == Intent::idle) return;
-  if (!set_) set_.emplace(path_, describe(correlator_));
-  set_->add(to_moment(correlator_, *integration, flagging_));
-  note_origin();
-  count_losses(*integration);
-  ++written_;
+  const Label& label = integrations_.last_label();
+  if (set_ && is_by_scan() && (label.scan.number != scan_ || label.scan.intent == Intent::idle)) close();
+  if (rounds_.empty()) {
+    rounds_.first = label.round;
+    sha256_.emplace();
+  }
+  rounds_.end = label.round + 1;
+  sha256_->add(frame);
+  if (integration != nullptr && integration->scan.intent != Intent::idle) write(*integration);
 }
 
-void Exporter::note_origin() {
-  set_->note({{"TIDELOCK_RUN", run_},
-              {"TIDELOCK_GRAPH_SHA256", graph_sha256_},
-              {"TIDELOCK_OUTPUT", correlator_.output},
-              {"TIDELOCK_FROM", std::to_string(integrations_.rounds().first)},
-              {"TIDELOCK_TO", std::to_string(integrations_.rounds().end)},
-              {"TIDELOCK_SHA256", sha256_.so_far()}});
+void Exporter::open(const Scan& scan) {
+  path_ = path_of(scan);
+  scan_ = scan.number;
+  losses_.assign(correlator_.inputs.size(), {});
+  insist_is_free(path_);
+  insist_is_free(path_while_open());
+  set_.emplace(path_while_open(), describe(correlator_));
+}
+
+void Exporter::write(const Integration& integration) {
+  MeasurementSet::Moment& moment = moments_[written_++ % moments_.size()];
+  convert(correlator_, integration, options_.flagging, moment);
+  await_write();
+  if (!set_)
+    options_.guard([&] {
+      open(integration.scan);
+      set_->note({});
+    });
+  writing_ = std::async(std::launch::async, options_.guard, [this, &moment, keywords = origin()] {
+    set_->add(moment);
+    set_->note(keywords);
+  });
+  count_losses(integration);
+  has_written_ = true;
+}
+
+void Exporter::await_write() {
+  if (writing_.valid()) writing_.get();
+}
+
+void Exporter::close() {
+  await_write();
+  const std::vector<std::string> lines = summary();
+  options_.guard([&] {
+    for (const std::string& line : lines) set_->add_history(line);
+    set_->note(origin());
+    set_.reset();
+    if (is_by_scan()) std::filesystem::rename(path_while_open(), path_);
+  });
+  for (const std::string& line : lines) options_.say(line);
+  rounds_ = {};
+  written_ = 0;
+}
+
+std::map<std::string, std::string> Exporter::origin() const {
+  return {{"TIDELOCK_RUN", options_.run},
+          {"TIDELOCK_GRAPH_SHA256", graph_sha256_},
+          {"TIDELOCK_OUTPUT", correlator_.output},
+          {"TIDELOCK_FROM", std::to_string(rounds_.first)},
+          {"TIDELOCK_TO", std::to_string(rounds_.end)},
+          {"TIDELOCK_SHA256", sha256_->so_far()}};
 }
 
 void Exporter::count_losses(const Integration& integration) {
@@ -41,20 +107,24 @@ void Exporter::count_losses(const Integration& integration) {
     for (std::size_t input = 0; input < inputs; ++input) {
       const Reception own = integration.reception(channel, input);
       losses_[input].total += own;
-      losses_[input].flagged_channels += flagging_.is_too_saturated(own) ? 1 : 0;
+      losses_[input].flagged_channels += options_.flagging.is_too_saturated(own) ? 1 : 0;
     }
   }
 }
 
-std::vector<std::string> Exporter::finish() {
-  insist(set_.has_value(),
+void Exporter::finish() {
+  if (set_) close();
+  insist(has_written_,
          fmt::format("the input holds no whole integration of a scan; the first is complete by round {}",
                      correlator_.first_slice(correlator_.scans[0].from / correlator_.integration_rounds + 1)));
-  const Rounds rounds = integrations_.rounds();
-  std::vector<std::string> lines = {fmt::format("{}: {} integrations of {} inputs in {} channels", path_, written_,
-                                                losses_.size(), correlator_.output_channels),
-                                    fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}",
-                                                run_, correlator_.output, rounds.first, rounds.end, sha256_.so_far())};
+}
+
+std::vector<std::string> Exporter::summary() const {
+  std::vector<std::string> lines = {
+      fmt::format("{}: {} integrations of {} inputs in {} channels", path_, written_, losses_.size(),
+                  correlator_.output_channels),
+      fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}", options_.run,
+                  correlator_.output, rounds_.first, rounds_.end, sha256_->so_far())};
   if (!set_->doubt().empty()) lines.push_back(set_->doubt());
   if (const FeedAngles& feeds = correlator_.feeds; correlator_.polarisations == 2 && feeds != FeedAngles{}) {
     lines.push_back(
@@ -73,8 +143,6 @@ std::vector<std::string> Exporter::finish() {
     const double percent = 100 * total.share(total.missing);
     if (percent >= 1) lines.push_back(fmt::format("{}: {:.1f}% was missing or flagged", name, percent));
   }
-  for (const std::string& line : lines) set_->add_history(line);
-  note_origin();
   return lines;
 }
 

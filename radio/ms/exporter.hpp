@@ -1,21 +1,32 @@
-// Turns a correlator's output, frame by frame, into a Measurement Set that says where it came from.
+// Turns a correlator's output, frame by frame, into Measurement Sets that say where they came from.
 #pragma once
+
+#include <functional>
+#include <future>
 
 #include "core/checksum.hpp"
 #include "radio/ms/conversion.hpp"
 
 namespace tidelock::radio {
 
+// One thread writes an integration while the next is read. Between two of its writes a set is sound.
 class Exporter {
  public:
-  // Throws BadInput if the graph is no correlator, or the path exists.
-  Exporter(const Graph& graph, const Label& first, std::string run, std::string path, Flagging flagging);
+  struct Options {
+    std::string run;
+    // With {scan} in it, each scan has a set, which takes that name only once it is whole. It may have {field} too.
+    std::string path;
+    Flagging flagging;
+    std::function<void(const std::function<void()>&)> guard;  // Carries out each write.
+    std::function<void(const std::string&)> say;              // What the user should know of a finished set.
+  };
+
+  // Throws BadInput if the path exists.
+  Exporter(Correlator correlator, const Graph& graph, Options options);
 
   const Correlator& correlator() const { return correlator_; }
-  // Each integration is written out as soon as it is whole, so between two calls the set is sound.
   void add(ByteView frame);
-  // Returns what the user should know. Throws BadInput if there was no integration.
-  std::vector<std::string> finish();
+  void finish();  // Throws BadInput if there was no integration.
 
  private:
   struct Losses {
@@ -23,19 +34,34 @@ class Exporter {
     std::uint64_t flagged_channels = 0;  // For saturation, summed over the integrations.
   };
 
+  bool is_by_scan() const;
+  std::string path_of(const Scan& scan) const;
+  std::string path_while_open() const { return is_by_scan() ? path_ + ".partial" : path_; }
+  void open(const Scan& scan);
+  void write(const Integration& integration);
+  void await_write();
+  void close();
   void count_losses(const Integration& integration);
-  void note_origin();
+  std::map<std::string, std::string> origin() const;
+  std::vector<std::string> summary() const;
 
   const Correlator correlator_;
-  const std::string run_;
-  const std::string path_;
+  const Options options_;
   const std::string graph_sha256_;
-  const Flagging flagging_;
   Integrations integrations_;
-  Sha256 sha256_;
-  std::optional<MeasurementSet> set_;
+  bool has_written_ = false;
+
+  // Of the set that is open, or the next.
+  Rounds rounds_;
+  std::optional<Sha256> sha256_;
+  std::string path_;
+  std::uint32_t scan_ = 0;
   std::uint64_t written_ = 0;
   std::vector<Losses> losses_;  // By input.
+  std::optional<MeasurementSet> set_;
+
+  std::array<MeasurementSet::Moment, 2> moments_;
+  std::future<void> writing_;  // Last, so that it has ended before anything that it uses goes.
 };
 
 }  // namespace tidelock::radio

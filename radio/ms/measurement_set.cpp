@@ -7,6 +7,7 @@
 #include <casacore/measures/Measures/Stokes.h>
 #include <casacore/ms/MeasurementSets/MSColumns.h>
 #include <casacore/ms/MeasurementSets/MeasurementSet.h>
+#include <casacore/tables/DataMan/StandardStMan.h>
 #include <casacore/tables/DataMan/TiledColumnStMan.h>
 #include <casacore/tables/Tables/SetupNewTab.h>
 
@@ -30,8 +31,10 @@ std::unique_ptr<MS> create(const std::string& path, ssize_t products, ssize_t ch
   MS::addColumnToDesc(columns, MS::DATA, shape, casacore::ColumnDesc::FixedShape);
   MS::addColumnToDesc(columns, MS::WEIGHT_SPECTRUM, shape, casacore::ColumnDesc::FixedShape);
   columns.rwColumnDesc("FLAG").setShape(shape);
+  for (const char* column : {"WEIGHT", "SIGMA"}) columns.rwColumnDesc(column).setShape(IPosition{products});
 
   casacore::SetupNewTable setup(path, columns, casacore::Table::NewNoReplace);
+  setup.bindAll(casacore::StandardStMan(256 * 1024));
   for (const std::string column : {"DATA", "WEIGHT_SPECTRUM", "FLAG"}) {
     setup.bindColumn(column,
                      casacore::TiledColumnStMan("Tiled" + column, IPosition{products, channels, 32768 / channels}));
@@ -132,45 +135,54 @@ void describe_states(MS& set) {
   states.sig().fillColumn(true);
 }
 
-void put_coordinates(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Moment& moment,
-                     const MeasurementSet::Row& row) {
-  columns.antenna1().put(at, row.first);
-  columns.antenna2().put(at, row.second);
-  columns.uvw().put(at, to_vector(row.uvw));
-  columns.time().put(at, moment.time);
-  columns.timeCentroid().put(at, moment.time);
-  columns.interval().put(at, moment.interval);
-  columns.scanNumber().put(at, moment.scan);
-  columns.stateId().put(at, moment.is_calibrator ? 1 : 0);
-  columns.processorId().put(at, -1);
+// casacore only reads it.
+template <class T>
+casacore::Array<T> view(const IPosition& shape, const std::vector<T>& values) {
+  return {shape, const_cast<T*>(values.data()), casacore::SHARE};
+}
+
+void put_coordinates(casacore::MSMainColumns& columns, const casacore::Slicer& rows,
+                     const MeasurementSet::Moment& moment, int field) {
+  const IPosition& count = rows.length();
+  const auto fill = [&](auto& column, auto value) {
+    column.putColumnRange(rows, Vector<decltype(value)>(count, value));
+  };
+  columns.antenna1().putColumnRange(rows, view(count, moment.first));
+  columns.antenna2().putColumnRange(rows, view(count, moment.second));
+  columns.uvw().putColumnRange(rows, view(IPosition{3, count[0]}, moment.uvw));
+  fill(columns.time(), moment.time);
+  fill(columns.timeCentroid(), moment.time);
+  fill(columns.interval(), moment.interval);
+  fill(columns.scanNumber(), moment.scan);
+  fill(columns.stateId(), moment.is_calibrator ? 1 : 0);
+  fill(columns.processorId(), -1);
+  fill(columns.fieldId(), field);
+  for (auto* column :
+       {&columns.arrayId(), &columns.observationId(), &columns.dataDescId(), &columns.feed1(), &columns.feed2()})
+    fill(*column, 0);
 }
 
 // As in CASA, WEIGHT and SIGMA are those of one typical channel, and not of the whole band.
-void put_data(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Row& row,
+void put_data(casacore::MSMainColumns& columns, const casacore::Slicer& rows, const MeasurementSet::Moment& moment,
               ssize_t products) {
-  const IPosition shape{products, static_cast<ssize_t>(row.data.size()) / products};
-  const casacore::Array<float> weights(shape, row.weights.data());
-  Vector<float> medians(products, 0.0F);
-  Vector<float> sigmas(products, 1.0F);
-  std::vector<float> good;
-  for (ssize_t product = 0; product < products; ++product) {
-    good.clear();
-    for (std::size_t i = product; i < row.weights.size(); i += products) {
-      if (row.weights[i] > 0) good.push_back(row.weights[i]);
-    }
-    if (good.empty()) continue;
-    const auto middle = good.begin() + static_cast<ssize_t>(good.size() / 2);
-    std::nth_element(good.begin(), middle, good.end());
-    medians(product) = *middle;
-    sigmas(product) = 1 / std::sqrt(*middle);
+  const ssize_t count = rows.length()[0];
+  const IPosition shape{products, static_cast<ssize_t>(moment.data.size()) / products / count, count};
+  casacore::Array<bool> flags(shape);
+  std::transform(moment.weights.begin(), moment.weights.end(), flags.data(), [](float weight) { return weight == 0; });
+  casacore::Array<float> sigmas(IPosition{products, count}, 1.0F);
+  Vector<bool> row_flags(count, true);
+  for (std::size_t i = 0; i < moment.medians.size(); ++i) {
+    if (moment.medians[i] == 0) continue;
+    sigmas.data()[i] = 1 / std::sqrt(moment.medians[i]);
+    row_flags[i / products] = false;
   }
-  columns.exposure().put(at, row.exposure);
-  columns.data().put(at, casacore::Array<casacore::Complex>(shape, row.data.data()));
-  columns.weightSpectrum().put(at, weights);
-  columns.flag().put(at, weights == 0.0F);
-  columns.flagRow().put(at, allEQ(medians, 0.0F));
-  columns.weight().put(at, medians);
-  columns.sigma().put(at, sigmas);
+  columns.exposure().putColumnRange(rows, view(rows.length(), moment.exposures));
+  columns.data().putColumnRange(rows, view(shape, moment.data));
+  columns.weightSpectrum().putColumnRange(rows, view(shape, moment.weights));
+  columns.flag().putColumnRange(rows, flags);
+  columns.flagRow().putColumnRange(rows, row_flags);
+  columns.weight().putColumnRange(rows, view(sigmas.shape(), moment.medians));
+  columns.sigma().putColumnRange(rows, sigmas);
 }
 
 }  // namespace
@@ -224,15 +236,12 @@ int MeasurementSet::field_of(const Moment& moment) {
 
 void MeasurementSet::add(const Moment& moment) {
   const int field = field_of(moment);
-  casacore::rownr_t at = set_->nrow();
-  set_->addRow(moment.rows.size(), true);
+  const casacore::Slicer rows(IPosition{static_cast<ssize_t>(set_->nrow())},
+                              IPosition{static_cast<ssize_t>(moment.first.size())});
+  set_->addRow(moment.first.size());
   casacore::MSMainColumns columns(*set_);
-  for (const Row& row : moment.rows) {
-    put_coordinates(columns, at, moment, row);
-    columns.fieldId().put(at, field);
-    put_data(columns, at, row, products_);
-    ++at;
-  }
+  put_coordinates(columns, rows, moment, field);
+  put_data(columns, rows, moment, products_);
   const Vector<double> range{columns.time()(0) - moment.interval / 2, moment.time + moment.interval / 2};
   casacore::MSObservationColumns(set_->observation()).timeRange().put(0, range);
 }

@@ -35,16 +35,7 @@ class MeasurementSet {
     double start = 0;
   };
 
-  struct Row {
-    int first = 0;
-    int second = 0;
-    std::array<double, 3> uvw = {};         // J2000: the first antenna less the second.
-    std::vector<std::complex<float>> data;  // [channels][products]
-    std::vector<float> weights;             // Likewise: 1 / the variance of each part of a value. 0 flags it.
-    double exposure = 0;  // The seconds that went into a value, as the mean of those that are not flagged.
-  };
-
-  // The rows of one integration.
+  // The rows of one integration, column by column: one for each pair of antennas.
   struct Moment {
     double time = 0;
     double interval = 0;
@@ -53,7 +44,13 @@ class MeasurementSet {
     std::string field;
     double ra_rad = 0;  // J2000.
     double dec_rad = 0;
-    std::vector<Row> rows;
+    std::vector<int> first;
+    std::vector<int> second;
+    std::vector<double> uvw;                // [rows][3], J2000: the first antenna less the second.
+    std::vector<std::complex<float>> data;  // [rows][channels][products]
+    std::vector<float> weights;             // Likewise: 1 / the variance of each part of a value. 0 flags it.
+    std::vector<float> medians;             // [rows][products]: of the weights that are not 0, if there are any.
+    std::vector<double> exposures;  // The seconds that went into a value, as the mean of those that are not flagged.
   };
 
   MeasurementSet(const std::string& path, const Description& description);  // The path must not exist.

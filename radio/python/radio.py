@@ -1,6 +1,7 @@
 """The correlator, from Python. See docs/correlator.md."""
 from ._program import program, succeed
 from .graph import Graph, _assignments
+from .visibilities import Visibilities, decode, follow, read  # noqa: F401
 
 
 def stage(name, channel_bytes=None, /, **params):
@@ -9,8 +10,25 @@ def stage(name, channel_bytes=None, /, **params):
 
 
 def correlator(*, plugins=(), voltage_stages=(), spectrum_stages=(), array_stages=(), **options):
-    """The Graph that `tidelock correlator` writes. `flag_silent=10` is --flag-silent 10, and a tuple is LAT,LON."""
-    words = []
+    """The Graph that `tidelock correlator` writes. `flag_silent=10` is --flag-silent 10, and a tuple is LAT,LON.
+
+    `beams` maps names to (right ascension, declination).
+    """
+    words = _words(**options)
+    for flag, values in (("plugin", plugins), ("voltage-stage", voltage_stages), ("spectrum-stage", spectrum_stages),
+                         ("array-stage", array_stages)):
+        words += [f"--{flag}={value}" for value in values]
+    return Graph.from_toml(succeed(program(), "correlator", *words).decode())
+
+
+def recorrelate(cluster, start=None, stop=None, *, centres=(), **options):
+    """Runs `tidelock recorrelate`, with options as for correlator(). Returns the names of the new runs."""
+    words = _words(**{"from": start, "to": stop}, **options) + [f"--centre={ra},{dec}" for ra, dec in centres]
+    return cluster._command("recorrelate", *words).split()
+
+
+def _words(beams=None, **options):
+    words = [f"--beam={name}:{ra},{dec}" for name, (ra, dec) in (beams or {}).items()]
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
         if value is True:
@@ -19,7 +37,4 @@ def correlator(*, plugins=(), voltage_stages=(), spectrum_stages=(), array_stage
             words.append(f"{flag}={','.join(map(str, value))}")
         elif value is not None and value is not False:
             words.append(f"{flag}={value}")
-    for flag, values in (("plugin", plugins), ("voltage-stage", voltage_stages), ("spectrum-stage", spectrum_stages),
-                         ("array-stage", array_stages)):
-        words += [f"--{flag}={value}" for value in values]
-    return Graph.from_toml(succeed(program(), "correlator", *words).decode())
+    return words

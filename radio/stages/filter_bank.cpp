@@ -9,7 +9,7 @@
 //           `moving_window`, which very few channels need: the window then follows the remainder of the delay too;
 //           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
 //           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
-//           than its transform does
+//           than its transform does; `kurtosis`, the sigmas beyond which it flags interference
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -23,6 +23,7 @@
 #include <tidelock/processor.hpp>
 
 #include "radio/stages/geometry.hpp"
+#include "radio/stages/kurtosis.hpp"
 #include "radio/stages/orders.hpp"
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
@@ -38,18 +39,7 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
                                           .gain = setup.get<double>("gain"),
                                           .phase_deg = setup.get<double>("phase"),
                                           .delay_s = setup.get<double>("delay")}};
-  const auto& ranges = setup.get<std::vector<double>>("bandpass");
-  const std::size_t channels = gain_channels(setup);
-  for (std::size_t i = 0; i < ranges.size(); i += 4) {
-    require(i + 4 <= ranges.size() && ranges[i] >= 0 && ranges[i] <= ranges[i + 1] &&
-                ranges[i + 1] < static_cast<double>(channels),
-            "give each range of the bandpass a first channel, a last channel, a gain and a phase");
-    corrections.push_back({.fields = Correction::kChannels,
-                           .gain = ranges[i + 2],
-                           .phase_deg = ranges[i + 3],
-                           .first_channel = static_cast<std::uint64_t>(ranges[i]),
-                           .last_channel = static_cast<std::uint64_t>(ranges[i + 1])});
-  }
+  std::ranges::copy(bandpass_of(setup), std::back_inserter(corrections));
   require(std::ranges::all_of(corrections, &Correction::in_range),
           "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
   return corrections;
@@ -92,6 +82,7 @@ class FilterBank : public Stage {
         schedule_(setup),
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
+    if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0) flagger_.emplace(zoom_.count, sigmas);
     for (const Correction& correction : initial_corrections(setup)) calibration_.apply(correction);
     const LoggedOrders earlier = orders_of(setup);
     catch_up(calibration_, earlier);
@@ -108,6 +99,7 @@ class FilterBank : public Stage {
     calibration_.state(state);
     schedule_.state(state);
     if (cell_rounds_ > 1) state(cells_);
+    if (flagger_) flagger_->state(state);
   }
 
  private:
@@ -161,6 +153,7 @@ class FilterBank : public Stage {
     const Scan& scan = schedule_.at(round);
     if ((round + 1) % cell_rounds_ != 0) return;
     if (!channelise(round, head + frame_samples(), correction, scan, cells)) flag(cells);
+    if (flagger_) flagger_->flag(round / cell_rounds_, cells);
   }
 
   // Of the samples up to `end` in the ring. Returns false if there is no good data.
@@ -257,6 +250,7 @@ class FilterBank : public Stage {
   Calibration calibration_;
   Schedule schedule_;
   std::vector<Sample> ring_;
+  std::optional<KurtosisFlagger> flagger_;
 };
 
 void check(const Setup& setup) {
@@ -269,14 +263,18 @@ void check(const Setup& setup) {
   if (setup.input_bytes.size() > 1) check_control_input(setup.input_bytes[1]);
   require(transform_channels(setup) <= kMaxTransform, "lower cell_rounds, for at most 262144 channels across the band");
   [[maybe_unused]] const Scatter scatter(setup, zoom_of(setup).count);
+  const double sigmas = value_or(setup, "kurtosis", 0.0);
+  require(sigmas == 0 || (sigmas >= 2 && sigmas <= 10), "give kurtosis as 0, or from 2 to 10 sigmas");
   initial_corrections(setup);
   orders_of(setup);
 }
 
 Cost cost(const Setup& setup) {
-  const std::size_t leaving = cell_rounds(setup) > 1 ? zoom_of(setup).count : 0;
-  return {.round_ns = by_processor(setup, 8, 1, 0.7) * static_cast<double>(setup.input_bytes[0]),
-          .state_bytes = ring_samples(setup) * sizeof(Sample) + leaving * sizeof(Cell)};
+  const bool flags = value_or(setup, "kurtosis", 0.0) > 0;
+  const std::size_t channel_bytes =
+      (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) + (flags ? 16 * KurtosisFlagger::kWindowCells : 0);
+  return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? 0.4 : 0)) * static_cast<double>(setup.input_bytes[0]),
+          .state_bytes = ring_samples(setup) * sizeof(Sample) + zoom_of(setup).count * channel_bytes};
 }
 
 }  // namespace
@@ -296,6 +294,9 @@ StageType filter_bank_type() {
       // Gains up to 9% of the flux with 4 channels, and nothing worth its time with many. `correlator` turns it on
       // where 2% could be lost. See journal/bugs/366-few-channels-lose-flux.md.
       {"moving_window", Kind::boolean, false},
+      // Takes carriers and bursts out of the sums, for about 1 us a round. Off, since it also takes out a little noise,
+      // and a bright pulse. Turn it on at a site with interference. See journal/observatory/spectral-kurtosis.md.
+      {"kurtosis", Kind::real, 0.0},
       {"max_delay", Kind::integer, 1024, 0, 1 << 26},
       {"gain", Kind::real, 1.0},
       {"phase", Kind::real, 0.0},

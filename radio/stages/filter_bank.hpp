@@ -2,6 +2,7 @@
 #pragma once
 
 #include "radio/stages/cells.hpp"
+#include "radio/stages/correction.hpp"
 
 namespace tidelock::radio {
 
@@ -13,6 +14,23 @@ inline std::size_t gain_channels(const Setup& setup) {
   const std::size_t given = value_or<std::int64_t>(setup, "gain_channels", 0);
   require(given == 0 || std::has_single_bit(given), "make gain_channels a power of two");
   return given != 0 ? given : transform_channels(setup);
+}
+
+inline std::vector<Correction> bandpass_of(const Setup& setup) {
+  std::vector<Correction> corrections;
+  const auto& ranges = setup.get<std::vector<double>>("bandpass");
+  const std::size_t channels = gain_channels(setup);
+  for (std::size_t i = 0; i < ranges.size(); i += 4) {
+    require(i + 4 <= ranges.size() && ranges[i] >= 0 && ranges[i] <= ranges[i + 1] &&
+                ranges[i + 1] < static_cast<double>(channels),
+            "give each range of the bandpass a first channel, a last channel, a gain and a phase");
+    corrections.push_back({.fields = Correction::kChannels,
+                           .gain = ranges[i + 2],
+                           .phase_deg = ranges[i + 3],
+                           .first_channel = static_cast<std::uint64_t>(ranges[i]),
+                           .last_channel = static_cast<std::uint64_t>(ranges[i + 1])});
+  }
+  return corrections;
 }
 
 // The channels that a filter bank keeps.

@@ -4,10 +4,10 @@
 //   ports   a Label and all the slices, the same on each
 //   params  those of a Schedule; `lag`; `cell_rounds`; `design` and `graph_checksum`, for the Label; `control`;
 //   `orders`: see orders.hpp; `settling`, the
-//           rounds that it takes to fill a new filter bank's ring; and, only for those
-//           who read the graph, `polarisations`, `mount`, `telescope`, `dish` or each antenna's `dishes`, in metres,
-//           `feed_angles`, in degrees, the round at which the delay model `expires`, and the attendant's
-//           `lead` and `flag_silent`, in seconds
+//           rounds that it takes to fill a new filter bank's ring; `begins`, the antennas' round before which all is
+//           labelled idle; and, only for those who read the graph, `polarisations`, `mount`, `telescope`, `dish` or
+//           each antenna's `dishes`, in metres, `feed_angles`, in degrees, the round at which the delay model
+//           `expires`, and the attendant's `lead` and `flag_silent`, in seconds
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -31,6 +31,7 @@ class Labeller : public Stage {
         late_(cell_rounds(setup) - 1),
         integration_(setup.get("integration")),
         settling_(setup.params.contains("settling") ? setup.get("settling") : 0),
+        begins_(value_or<std::int64_t>(setup, "begins", 0)),
         engines_(count_engines(setup)),
         label_{.design = design_of(setup)},
         schedule_(setup),
@@ -74,7 +75,7 @@ class Labeller : public Stage {
     if (round % integration_ == 0) label_.scan = summing_;
     summing_ = schedule_.at(round);
     // In a replay that starts late, such an integration lacks samples that it would have had from round 0.
-    if (round - round % integration_ < settled_at_) summing_ = {};
+    if (round - round % integration_ < std::max(settled_at_, begins_)) summing_ = {};
   }
 
   static constexpr Round kUnknown = UINT64_MAX;
@@ -84,6 +85,7 @@ class Labeller : public Stage {
   const Round late_;  // By which the engines are behind the control feed. It is less than an integration.
   const Round integration_;
   const Round settling_;
+  const Round begins_;
   const std::size_t engines_;
   Label label_;
   Scan summing_;
@@ -121,6 +123,7 @@ StageType label_type() {
                                           {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
                                           {"graph_checksum", Kind::integer, 0, 0, UINT32_MAX},
                                           {"settling", Kind::integer, 1, 0, 1 << 30},
+                                          {"begins", Kind::integer, 0, 0, INT64_MAX},
                                           {"control", Kind::boolean, false},
                                           {"polarisations", Kind::integer, 1, 1, 2},
                                           {"mount", Kind::text, std::string("alt-az")},

@@ -14,6 +14,7 @@ StageType correlate_type();
 StageType combine_type();
 StageType label_type();
 StageType gather_type();
+StageType tied_beam_type();
 
 // What a label stage puts in its Labels. Whoever reads the graph file fills in `graph_checksum`; older stages lack it.
 inline std::uint32_t design_of(const Setup& label) {
@@ -23,7 +24,7 @@ inline std::uint32_t design_of(const Setup& label) {
 
 inline std::vector<StageType> stages() {
   return {sky_type(),     filter_bank_type(), corner_turn_type(), correlate_type(),
-          combine_type(), label_type(),       gather_type()};
+          combine_type(), label_type(),       gather_type(),      tied_beam_type()};
 }
 
 }  // namespace tidelock::radio

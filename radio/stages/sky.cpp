@@ -5,7 +5,8 @@
 //   params  those of an Observation and a Schedule; `position`; `polarisation`, 0 for X and 1 for Y; `sources`, as
 //           right ascension, declination and Stokes I, Q, U and V for each, where a flux of 1 is as strong as the
 //           receiver's noise; `beam`, how many degrees from the centre of the scan it hears; `seed`, the same for all
-//           antennas; `input`, different for each
+//           antennas; `input`, different for each; `pulses`, as right ascension, declination, flux, the seconds at
+//           which it reaches the site at the top of the band, and a dispersion measure, for each
 //
 // A source is white noise that is a function of time alone, so every antenna can compute the same wave by itself, and
 // the stage has no state. The wave is then shifted, in time and in phase, by the antenna's geometric advance.
@@ -17,6 +18,7 @@
 #include <cstring>
 #include <utility>
 
+#include "radio/stages/cells.hpp"
 #include "radio/stages/geometry.hpp"
 #include "radio/stages/kernels/kernels.hpp"
 #include "radio/stages/phasor.hpp"
@@ -72,6 +74,31 @@ std::vector<PointSource> sources_of(const Setup& setup) {
   return sources;
 }
 
+// An impulse that plasma has drawn out into a falling tone. At the frequency f it is late by dispersion / f^2.
+struct Pulse {
+  Vector direction;
+  double amplitude = 0;
+  double top_seconds = 0;
+  double dispersion = 0;
+};
+
+std::vector<Pulse> pulses_of(const Setup& setup) {
+  constexpr double kDispersion = 4.148808e15;  // In s Hz^2, for a measure of 1 pc/cm^3.
+  const auto values = value_or(setup, "pulses", std::vector<double>{});
+  require(values.size() % 5 == 0,
+          "give five numbers for each pulse: right ascension, declination, flux, seconds and DM");
+  std::vector<Pulse> pulses;
+  for (std::size_t at = 0; at < values.size(); at += 5) {
+    const double flux = values[at + 2], seconds = values[at + 3], measure = values[at + 4];
+    require(in_range({.centre = {values[at], values[at + 1]}}) && flux >= 0 && flux <= 360 &&
+                std::abs(seconds) <= 1e8 && measure > 0 && measure <= 1e5,
+            "give each pulse's place in degrees, a flux from 0 to 360, and a dispersion measure above 0");
+    pulses.push_back(
+        {unit_vector({values[at], values[at + 1]}), std::sqrt(flux * kNominalPower), seconds, measure * kDispersion});
+  }
+  return pulses;
+}
+
 // How long before the site the antenna hears a source, in seconds, through one round.
 struct Advance {
   double first = 0;
@@ -89,6 +116,7 @@ class Sky : public Stage {
         scans_(scans_of(setup)),
         beam_deg_(setup.get<double>("beam")),
         sources_(sources_of(setup)),
+        pulses_(pulses_of(setup)),
         seed_(setup.get("seed")),
         input_(setup.get("input")),
         count_(setup.port_bytes[0] / sizeof(Sample)),
@@ -101,13 +129,20 @@ class Sky : public Stage {
     make_noise(input_, step.round * count_, count_, planes(sum_));
     const Earth before = earth_at(step.round);
     const Earth after = earth_at(step.round + 1);
+    const auto advance_of = [&](const Vector& direction) {
+      const double first = dot(position_, before.apparent(direction)) / kLightSpeed;
+      const double last = dot(position_, after.apparent(direction)) / kLightSpeed;
+      return Advance{first, (last - first) / static_cast<double>(count_)};
+    };
+    for (const Pulse& pulse : pulses_) {
+      if (hears(pulse.direction, step.round)) add_pulse(pulse, step.round, advance_of(pulse.direction));
+    }
     std::uint64_t stream = kMaxInputs;
     for (const PointSource& source : sources_) {
-      const double first = dot(position_, before.apparent(source.direction)) / kLightSpeed;
-      const double last = dot(position_, after.apparent(source.direction)) / kLightSpeed;
-      const Advance advance = {first, (last - first) / static_cast<double>(count_)};
+      const Advance advance = advance_of(source.direction);
       for (const Phasor gain : source.gains) {
-        if ((gain.re != 0 || gain.im != 0) && hears(source, step.round)) add_wave(stream, step.round, advance, gain);
+        if ((gain.re != 0 || gain.im != 0) && hears(source.direction, step.round))
+          add_wave(stream, step.round, advance, gain);
         ++stream;
       }
     }
@@ -138,11 +173,28 @@ class Sky : public Stage {
     }
   }
 
-  bool hears(const PointSource& source, Round round) const {
+  bool hears(const Vector& direction, Round round) const {
     if (beam_deg_ >= 180) return true;
     const auto next = std::ranges::upper_bound(scans_, round, {}, &Scan::from);
     return next != scans_.begin() && next[-1].intent != Intent::idle &&
-           dot(unit_vector(next[-1].centre), source.direction) >= phasor_of_degrees(beam_deg_).re;
+           dot(unit_vector(next[-1].centre), direction) >= phasor_of_degrees(beam_deg_).re;
+  }
+
+  void add_pulse(const Pulse& pulse, Round round, Advance advance) {
+    const double middle_hz = observation_.frequency_hz;
+    const double rate = observation_.bandwidth_hz;
+    const auto late_at = [&](double hz) { return pulse.dispersion / std::max(hz * hz, 1.0); };
+    const double enters = late_at(middle_hz + rate / 2);
+    const double leaves = late_at(middle_hz - rate / 2);
+    const double first = static_cast<double>(round * count_) / rate - pulse.top_seconds + enters;
+    const Planes sum = planes(sum_);
+    for (std::size_t n = 0; n < count_; ++n) {
+      const double late = first + static_cast<double>(n) / rate + advance.at(n);
+      if (late < enters || late >= leaves) continue;
+      const Phasor tone = phasor(2 * std::sqrt(pulse.dispersion * late) - middle_hz * (late - advance.at(n)));
+      sum.re[n] += static_cast<float>(pulse.amplitude * tone.re);
+      sum.im[n] += static_cast<float>(pulse.amplitude * tone.im);
+    }
   }
 
   void set_gains(Phasor amplitude, Advance advance) {
@@ -186,6 +238,7 @@ class Sky : public Stage {
   const std::vector<Scan> scans_;
   const double beam_deg_;
   const std::vector<PointSource> sources_;
+  const std::vector<Pulse> pulses_;
   const std::uint64_t seed_;
   const std::uint64_t input_;
   const std::size_t count_;
@@ -218,6 +271,7 @@ StageType sky_type() {
   const std::vector<Parameter> own = {{"position", Kind::reals},
                                       {"polarisation", Kind::integer, 0, 0, 1},
                                       {"sources", Kind::reals},
+                                      {"pulses", Kind::reals, std::vector<double>{}},
                                       {"beam", Kind::real, 180.0},
                                       {"seed", Kind::integer, 0, 0, UINT32_MAX},
                                       {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1}};

@@ -86,12 +86,14 @@ class Planner {
     if (source_.options.rerun && source_.options.rerun->audit)
       throw BadInput("run " + source_.name + " is an audit, and saves nothing");
     if (source_.logs.empty()) throw BadInput("run " + source_.name + " has not started");
-    const auto is_same = [](const LogSpec& one, const LogSpec& other) {
-      return one.name == other.name && one.frame_bytes == other.frame_bytes;
-    };
-    if (!std::ranges::is_permutation(graph.feeds, original.graph.feeds, is_same))
-      throw BadInput("the graph must have the same input nodes as run " + source_.name +
-                     ", with frames of the same sizes");
+    for (const LogSpec& feed : graph.feeds) {
+      const auto theirs = std::ranges::find(original.graph.feeds, feed.name, &LogSpec::name);
+      if (theirs != original.graph.feeds.end() && theirs->frame_bytes == feed.frame_bytes) continue;
+      throw BadInput(
+          fmt::format("the graph must have the same input nodes as run {}, or some of them; that has no '{}' with "
+                      "frames of {} bytes",
+                      source_.name, feed.name, feed.frame_bytes));
+    }
     for (const LogStatus& log : lender_.logs) {
       const auto feed = std::ranges::find(graph.feeds, log.name, &LogSpec::name);
       if (log.is_feed && feed != graph.feeds.end()) feed_ends_[feed->node] = log.committed;
@@ -103,7 +105,8 @@ class Planner {
 
   Rounds span(const RerunWish& wish) const {
     const Round saved = std::min(source_.progress(), computable());
-    const Rounds span{wish.from ? *wish.from : earliest(), wish.to.value_or(saved)};
+    const Rounds span{wish.from ? *wish.from : earliest(),
+                      wish.to.value_or(wish.to_end_of_input ? computable() : saved)};
     if (const Round most = audit_ ? saved : computable(); span.end > most)
       throw BadInput(fmt::format("run {} has {} only up to round {}", source_.name,
                                  most < computable() ? "been saved" : "input", most));

@@ -7,10 +7,11 @@ namespace tidelock {
 
 struct RerunWish {
   bool audit = false;
-  std::optional<Round> from;   // By default, as early as it can be,
-  std::optional<Round> to;     // and all that has been saved.
-  std::uint32_t at_once = 0;   // Into how many pieces an audit is divided, unless that is to follow from the room.
-  bool at_checkpoint = false;  // Even new stages must start at a cut of which the source has a checkpoint.
+  std::optional<Round> from;     // By default, as early as it can be,
+  std::optional<Round> to;       // and all that has been saved.
+  std::uint32_t at_once = 0;     // Into how many pieces an audit is divided, unless that is to follow from the room.
+  bool at_checkpoint = false;    // Even new stages must start at a cut of which the source has a checkpoint.
+  bool to_end_of_input = false;  // With no `to`, it goes as far as the feeds allow, whatever the source has saved.
 
   Rounds asked() const { return {from.value_or(0), to.value_or(kForever)}; }
 };

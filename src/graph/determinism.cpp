@@ -115,10 +115,19 @@ class GroupingShadow {
   std::size_t groups_ = 0;
 };
 
+template <class Frame>
+std::uint32_t checksum_of(std::span<const Frame> frames) {
+  std::uint32_t sum = ~0U;
+  for (const Frame& frame : frames) sum = checksum({frame.data, frame.size}, sum);
+  return sum;
+}
+
 class Shadows {
  public:
-  Shadows(const Graph& graph, const Catalog& catalog, NodeId node, Round end)
+  Shadows(const Graph& graph, const Catalog& catalog, NodeId node, Round end, const Transcripts& earlier)
       : node_(node),
+        transcript_{.saved_at = end / 2 | 1},
+        earlier_(earlier.contains(node) ? &earlier.at(node) : nullptr),
         setup_(setup_of(graph, node)),
         type_(*catalog.find(graph.nodes[node].stage)),
         twin_(make_for_shared_thread(type_, setup_)),
@@ -128,6 +137,10 @@ class Shadows {
 
   // Before each step of the stage that they shadow.
   void prepare(Stage& original, Round round) {
+    if (round == transcript_.saved_at) {
+      transcript_.state = save_state(original);
+      refused_earlier_state_ = earlier_ != nullptr && !restore_state(original, earlier_->state.view());
+    }
     if (round != restore_at_) return;
     restore_at_ = next_restore(round);
     restored_ = make_for_shared_thread(type_, setup_);
@@ -136,10 +149,13 @@ class Shadows {
 
   // After it.
   std::optional<Divergence> follow(const Step& step) {
+    const std::uint32_t inputs = transcript_.inputs.emplace_back(checksum_of(step.inputs));
+    const std::uint32_t sum = transcript_.ports.emplace_back(checksum_of(step.ports));
+    if (earlier_ != nullptr && earlier_->inputs.at(step.round) != inputs) earlier_ = nullptr;
+    if (earlier_ != nullptr && (refused_earlier_state_ || earlier_->ports.at(step.round) != sum))
+      return Divergence{Cause::process, node_, step.round};
     if (const auto divergence = check(*twin_, step, Cause::unrepeatable)) return divergence;
     if (!restored_) return Divergence{Cause::lost_state, node_, step.round};
-    std::uint32_t sum = ~0U;
-    for (const PortFrame& port : step.ports) sum = checksum(port.as<std::byte>(), sum);
     if (std::exchange(last_sum_, sum) != sum) last_change_ = step.round;
     if (const auto divergence = check(*restored_, step, Cause::lost_state)) return divergence;
     return grouping_ ? grouping_->follow(step) : std::nullopt;
@@ -147,6 +163,7 @@ class Shadows {
 
   // Over the latter half of the rounds, since the first half has the zeros that links begin with.
   bool constant(Round rounds) const { return !ports_.empty() && last_change_ < rounds / 2; }
+  Transcript take_transcript() { return std::move(transcript_); }
 
  private:
   std::optional<Divergence> check(Stage& stage, const Step& step, Cause cause) {
@@ -154,6 +171,9 @@ class Shadows {
   }
 
   NodeId node_;
+  Transcript transcript_;
+  const Transcript* earlier_;  // Until its inputs differ, which is not this node's fault.
+  bool refused_earlier_state_ = false;
   Setup setup_;
   const StageType& type_;
   std::unique_ptr<Stage> twin_;
@@ -169,10 +189,10 @@ class Shadows {
 }  // namespace
 
 StageVerdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds,
-                          std::span<const NodeId> nodes, Round rounds) {
+                          std::span<const NodeId> nodes, Round rounds, const Transcripts& earlier) {
   ReferenceRun run(graph, catalog, feeds);
   std::map<NodeId, Shadows> all;
-  for (const NodeId node : nodes) all.try_emplace(node, graph, catalog, node, rounds);
+  for (const NodeId node : nodes) all.try_emplace(node, graph, catalog, node, rounds, earlier);
   for (Round round = 0; round < rounds; ++round) {
     for (auto& [node, shadows] : all) shadows.prepare(run.stage(node), round);
     run.step();
@@ -181,13 +201,15 @@ StageVerdict try_in_graph(const Graph& graph, const Catalog& catalog, const Feed
     }
   }
   StageVerdict verdict;
-  for (const auto& [node, shadows] : all) {
+  for (auto& [node, shadows] : all) {
+    verdict.transcripts[node] = shadows.take_transcript();
     if (shadows.constant(rounds)) verdict.constant.insert(node);
   }
   return verdict;
 }
 
-StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds) {
+StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds,
+                          const Transcripts& earlier) {
   const Setup setup = setup_of(graph, node);
   const auto stage = make_for_shared_thread(*catalog.find(graph.nodes[node].stage), setup);
   std::vector<FrameRing> memory;
@@ -195,7 +217,7 @@ StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId nod
   const std::vector<PortFrame> ports = make_frames(setup.port_bytes, memory);
   const std::vector<InputFrame> inputs = as_inputs(noise);
 
-  Shadows shadows(graph, catalog, node, rounds);
+  Shadows shadows(graph, catalog, node, rounds, earlier);
   for (Round round = 0; round < rounds; ++round) {
     for (std::uint32_t i = 0; i < noise.size(); ++i) reference::fill_noise(seed + i, round, noise[i].as<std::byte>());
     shadows.prepare(*stage, round);
@@ -203,7 +225,9 @@ StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId nod
     stage->step(step);
     if (const auto divergence = shadows.follow(step)) return {divergence};
   }
-  return shadows.constant(rounds) ? StageVerdict{.constant = {node}} : StageVerdict{};
+  StageVerdict verdict = {.transcripts = {{node, shadows.take_transcript()}}};
+  if (shadows.constant(rounds)) verdict.constant = {node};
+  return verdict;
 }
 
 }  // namespace tidelock

@@ -77,6 +77,7 @@ const Kernels kAvx2Kernels = {"avx2",
                               split,
                               cross_multiply,
                               count_both_bad,
+                              add_beam,
                               make_noise,
                               add_filtered,
                               digitise};

@@ -97,6 +97,7 @@ const Kernels kAvx512Kernels = {"avx512",
                                 split,
                                 cross_multiply,
                                 count_both_bad,
+                                add_beam,
                                 make_noise,
                                 add_filtered,
                                 digitise};

@@ -101,11 +101,13 @@ template <std::size_t kSides>
   for (std::size_t batch = 0; batch < batches; ++batch) {
     const auto* rows = &groups[batch].words[term.row][first_row];
     const auto* columns = panel.words[batch][term.column];
-#pragma GCC unroll 2
-    for (std::size_t word = 0; word < kWords; ++word) {
-#pragma GCC unroll 16
-      for (std::size_t i = 0; i < kRows * kSides; ++i)
+    for (std::size_t first = 0; first < kWords; first += 4) {
+#pragma GCC unroll 64
+      for (std::size_t n = 0; n < 4 * kRows * kSides; ++n) {
+        const std::size_t word = first + n / (kRows * kSides);
+        const std::size_t i = n % (kRows * kSides);
         sums[i] = add_products(sums[i], Words{} + rows[i / kSides][word], columns[word][i % kSides]);
+      }
     }
   }
 #pragma GCC unroll 16

@@ -102,6 +102,12 @@ struct BadSpectra {
   std::uint64_t bits[kBatchSpectra / 64] = {};
 };
 
+// By spectrum.
+struct BeamSums {
+  float power[kSpectraPerRound] = {};
+  std::int32_t good[kSpectraPerRound] = {};
+};
+
 struct NoiseKey {
   std::uint32_t outer = 0;
   std::uint32_t inner = 0;
@@ -133,6 +139,9 @@ struct Kernels {
   void (*cross_multiply)(const Factors& factors, Tile* tiles);  // Adds to a triangle of tiles.
   // Adds to each baseline's count the spectra that are bad in both its inputs. `inputs` is in order.
   void (*count_both_bad)(std::span<const BadSpectra> inputs, std::uint32_t* counts);
+  // Adds the power of a weighted sum of inputs, and how many were good. Each has `spectra`, `stride` after the last's.
+  void (*add_beam)(const Sample* inputs, std::size_t spectra, std::size_t stride, std::span<const Complex> weights,
+                   BeamSums& sums);
   // Values `first` and on of the stream that `key` names, times `scale`.
   void (*make_noise)(NoiseKey key, std::uint32_t first, float scale, std::size_t count, float* values);
   // sum[n] += gain[n] * (taps[0] * signal[n] + taps[1] * signal[n + 1] + ...), over kDelayTaps taps.

@@ -61,6 +61,32 @@ inline void count_both_bad(std::span<const BadSpectra> inputs, std::uint32_t* co
   }
 }
 
+// Lanes beyond the last spectrum get the next input's samples, or zeros at the end, and nobody looks at them.
+inline void add_beam(const Sample* inputs, std::size_t spectra, std::size_t stride, std::span<const Complex> weights, BeamSums& sums) {
+  const std::size_t end = (weights.size() - 1) * stride + spectra;
+  for (std::size_t first = 0; first < spectra; first += kLanes) {
+    Complexes sum = {};
+    Ints good = load<Ints>(&sums.good[first]);
+    const auto add = [&](const Sample* from, Complex weight) {
+      const Ints both = __builtin_convertvector(load<Samples>(from), Ints);
+      const Ints re = reinterpret_cast<Ints>(reinterpret_cast<Words>(both) << 24) >> 24;
+      const Ints is_good = (re != -128) & (both >> 8 != -128);
+      const Complexes value = {__builtin_convertvector(re & is_good, Floats), __builtin_convertvector(both >> 8 & is_good, Floats)};
+      sum = plus(sum, times(value, weight));
+      good -= is_good;
+    };
+    std::size_t input = 0;
+    for (; input < weights.size() && input * stride + first + kLanes <= end; ++input) add(&inputs[input * stride + first], weights[input]);
+    for (; input < weights.size(); ++input) {
+      Cell last = {};
+      std::memcpy(last.data(), &inputs[input * stride], spectra * sizeof(Sample));
+      add(&last[first], weights[input]);
+    }
+    store(&sums.good[first], good);
+    store(&sums.power[first], load<Floats>(&sums.power[first]) + (sum.re * sum.re + sum.im * sum.im));
+  }
+}
+
 // The sky.
 
 inline void make_noise(NoiseKey key, std::uint32_t first, float scale, std::size_t count, float* values) {

@@ -49,6 +49,7 @@ class ControllerTest : public testing::Test {
                                             .bandwidth_hz = 64000,
                                             .ephemeris = make_ephemeris(0, 1)},
                             .transform = {128, 4, 0, 4},
+                            .gain_channels = 4,
                             .taps = 4,
                             .held_back = 1030,
                             .inputs = {{"a"}, {"b"}, {"c"}},

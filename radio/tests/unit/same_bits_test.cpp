@@ -111,6 +111,28 @@ TEST_P(SameBits, FromTransformsOfEverySize) {
   EXPECT_EQ(digest_.value, 0xFDE04DE044F8314FU);
 }
 
+TEST_P(SameBits, FromBeams) {
+  for (const std::int64_t slices : {1, 2, 8}) {
+    const Params params = {{"directions", std::vector{100.1, -45.0}},
+                           {"positions", std::vector{9.0, 80.0, 0.0, -300.0, 7.0, 1.0}},
+                           {"polarisations", 2},
+                           {"channels", 3},
+                           {"first_channel", 5},
+                           {"band_channels", 128},
+                           {"held_back", 0},
+                           {"average", 2},
+                           {"time_slices", slices},
+                           {"lag", 0}};
+    Rig rig(tied_beam_type(), {antenna_params(params), {12 * sizeof(Cell) / slices}, {24 * sizeof(float) / slices}});
+    while (rig.round < 20) {
+      randomise(rig.input<Sample>(), random_, 127);
+      rig.input<Sample>()[rig.round] = rig.round % 2 == 0 ? kFlagged : kSaturated;
+      digest_.step(rig);
+    }
+  }
+  EXPECT_EQ(digest_.value, 0x411C17663F8F715CU);
+}
+
 INSTANTIATE_TEST_SUITE_P(Kernels, SameBits, testing::Values("scalar", "avx2", "avx512"),
                          [](const auto& test) { return test.param; });
 

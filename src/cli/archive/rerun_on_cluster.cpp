@@ -92,9 +92,11 @@ class Rerunner {
     source_ = session.view().plan().run;
     const auto [from, to] = options.span.resolve(session.view().plan(), graph_);
     wish_ = {audit, from, to, options.at_once};
+    wish_.to_end_of_input = options.to_end_of_input;
     bool fits = true;
     if (!options.graph.empty()) {
-      LoadedGraph loaded = load_graph(options.graph);
+      LoadedGraph loaded =
+          options.graph_text.empty() ? load_graph(options.graph) : load_graph(options.graph_text, options.graph);
       fits = differs_only_in_code(original_.graph, session.view().plan().options.rerun.has_value(), loaded);
       graph_ = std::move(loaded.graph);
       if (fits && !options.other_code) keep_built_in_code(original_.graph, graph_);

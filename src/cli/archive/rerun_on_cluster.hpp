@@ -16,6 +16,8 @@ struct ClusterRerun {
   std::string name;                  // For a replay,
   std::string graph;                 // and this too.
   bool other_code = false;           // This program's built-in stages replace those that the run carries.
+  std::string graph_text;            // With this, `graph` is only its name in messages.
+  bool to_end_of_input = false;      // See RerunWish.
 
   // With the options that both forms of the commands have.
   ClusterRerun with(const ArchiveOptions& shared) const {

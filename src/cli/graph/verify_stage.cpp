@@ -1,9 +1,15 @@
 #include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <fstream>
+#include <sstream>
 
 #include "cli/command.hpp"
+#include "core/codec.hpp"
 #include "core/suggest.hpp"
 #include "graph/determinism.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/os/process.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -14,6 +20,15 @@ struct Options {
   Round rounds = 2000;
   std::uint32_t synthetic = 0;
   bool no_noise = false;
+  bool is_second = false;
+};
+
+// What the first process hands the second, on its standard input.
+struct Trial {
+  std::string text;  // The graph's file may have been a pipe.
+  Transcripts in_graph;
+  Transcripts on_noise;
+  TL_FIELDS(text, in_graph, on_noise)
 };
 
 std::vector<NodeId> nodes_to_test(const Graph& graph, const std::string& stage) {
@@ -37,6 +52,9 @@ std::string_view explain(Divergence::Cause cause) {
       return "differs after a restore; list in state() all that a round leaves behind";
     case Divergence::Cause::grouping:
       return "differs when rounds are taken together; treat each round the same wherever it falls in a step";
+    case Divergence::Cause::process:
+      return "differs in another process; use no process id, address or time of loading, and keep no pointer in the "
+             "state";
   }
   return {};
 }
@@ -46,24 +64,29 @@ std::string name_of(const NodeSpec& node) { return fmt::format("node '{}' (stage
 void report(const Graph& graph, const StageVerdict& verdict, std::string_view setting) {
   const auto& found = verdict.divergence;
   if (!found) return;
-  throw Failure(fmt::format("{}{}, round {}: byte {} of port {} {}", name_of(graph.nodes[found->node]), setting,
-                            found->round, found->byte, found->port, explain(found->cause)));
+  const std::string where = found->cause == Divergence::Cause::process
+                                ? "its output"
+                                : fmt::format("byte {} of port {}", found->byte, found->port);
+  throw Failure(fmt::format("{}{}, round {}: {} {}", name_of(graph.nodes[found->node]), setting, found->round, where,
+                            explain(found->cause)));
 }
 
-int verify(const Options& options) {
-  const auto [graph, catalog] = load_graph(options.graph);
-  const std::vector<NodeId> nodes = nodes_to_test(graph, options.stage);
-  const StageVerdict in_graph =
-      try_in_graph(graph, catalog, synthetic_feeds(graph, options.synthetic), nodes, options.rounds);
+Trial try_here(const Options& options, const LoadedGraph& loaded, const std::vector<NodeId>& nodes,
+               const Trial& earlier) {
+  const auto& [graph, catalog] = loaded;
+  StageVerdict in_graph =
+      try_in_graph(graph, catalog, synthetic_feeds(graph, options.synthetic), nodes, options.rounds, earlier.in_graph);
   report(graph, in_graph, "");
+  Trial trial = {graph.text, std::move(in_graph.transcripts)};
   for (const NodeId node : nodes) {
     const NodeSpec& spec = graph.nodes[node];
     if (!catalog.from_plugin(spec.stage) || spec.inputs.empty()) continue;
     bool constant = in_graph.constant.contains(node);
     if (!options.no_noise) {
-      const StageVerdict on_noise = try_on_noise(graph, catalog, node, options.synthetic, options.rounds);
+      StageVerdict on_noise = try_on_noise(graph, catalog, node, options.synthetic, options.rounds, earlier.on_noise);
       report(graph, on_noise, " with noise on its inputs");
       constant = constant && on_noise.constant.contains(node);
+      trial.on_noise.merge(on_noise.transcripts);
     }
     if (!constant) continue;
     throw Failure(
@@ -71,8 +94,49 @@ int verify(const Options& options) {
                     "graph that gives it input that it acts on",
                     name_of(spec)));
   }
-  fmt::print("deterministic: {} of {} nodes tested for {} rounds, twice over and across save and restore\n",
-             nodes.size(), graph.nodes.size(), options.rounds);
+  return trial;
+}
+
+// A new program, not a fork, so that its addresses and its libraries' globals are new too. It reports what it finds.
+int try_in_second_process(const Options& options, const Trial& trial) {
+  const Fd file(or_fail(memfd_create("trial", MFD_CLOEXEC), "make a file in memory"));
+  write_fully(file.get(), encode(trial).view());
+  ProcessOptions second = {
+      .argv = {"tidelock", "verify-stage", "--second-process", fmt::format("--rounds={}", options.rounds),
+               fmt::format("--synthetic={}", options.synthetic)},
+      .program = kRunningProgram,
+      .input = file.get()};
+  if (!options.stage.empty()) second.argv.push_back("--stage=" + options.stage);
+  if (options.no_noise) second.argv.emplace_back("--no-noise");
+  second.argv.insert(second.argv.end(), {"--", options.graph});
+  EventLoop loop;
+  ExitStatus status;
+  const Process process(loop, second, [&](ExitStatus ended) {
+    status = ended;
+    loop.stop();
+  });
+  loop.run();
+  if (status.signal != 0)
+    throw Failure(fmt::format("a second process, which took over the stages' state, {}; keep no pointer in the state",
+                              status.text()));
+  return status.code;
+}
+
+int verify_again(const Options& options) {
+  std::ostringstream bytes;
+  bytes << std::ifstream("/proc/self/fd/0", std::ios::binary).rdbuf();
+  const auto earlier = decode<Trial>(Buffer(std::move(bytes).str()));
+  const LoadedGraph loaded = load_graph(earlier.text, options.graph);
+  try_here(options, loaded, nodes_to_test(loaded.graph, options.stage), earlier);
+  return 0;
+}
+
+int verify(const Options& options) {
+  const LoadedGraph loaded = load_graph(options.graph);
+  const std::vector<NodeId> nodes = nodes_to_test(loaded.graph, options.stage);
+  if (const int code = try_in_second_process(options, try_here(options, loaded, nodes, {}))) return code;
+  fmt::print("deterministic: {} of {} nodes tested for {} rounds, in two processes and across save and restore\n",
+             nodes.size(), loaded.graph.nodes.size(), options.rounds);
   return 0;
 }
 
@@ -88,7 +152,8 @@ Action define(CLI::App& app) {
   // own frames may not. Turn it on for a stage that needs well-formed frames. It has no journal entry; see
   // docs/tutorial-stage.md.
   app.add_flag("--no-noise", options->no_noise, "For a stage that cannot take noise straight on its inputs");
-  return [options] { return verify(*options); };
+  app.add_flag("--second-process", options->is_second)->group("");
+  return [options] { return options->is_second ? verify_again(*options) : verify(*options); };
 }
 
 const Command kCommand(Group::graph, "verify-stage", "Test that a graph's stages give the same bytes every time",

@@ -32,6 +32,7 @@ class Channels(Scratch):
         self.assertLess(np.linalg.norm(records["sum"] - sums), 0.01 * np.linalg.norm(sums))
 
         rows = table(self.export(output), ack=False)
+        self.assertIn(f"ant0: {100 - 100 * weights[0, 0, 0] * array.channels / count:.1f}% was missing", self.said)
         band = table(rows.name() + "/SPECTRAL_WINDOW", ack=False)
         frequencies, width = band.getcell("CHAN_FREQ", 0), band.getcell("CHAN_WIDTH", 0)[0]
         self.assertLess(abs(frequencies[abs(rows.getcell("DATA", 1)).argmax()] - LINE_HZ), width / 2)

@@ -1,0 +1,75 @@
+#include <unistd.h>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "cli/common/span_options.hpp"
+#include "core/suggest.hpp"
+#include "linux/cluster/cluster_reader.hpp"
+#include "linux/cluster/described_run.hpp"
+#include "radio/correlator/sigproc.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::string beam;
+  SpanOptions span;
+  bool follow = false;
+  std::size_t average = 1;
+};
+
+radio::BeamOutput find_beam(const Graph& graph, const std::string& name) {
+  std::vector<std::string> names;
+  for (const radio::BeamOutput& beam : radio::beams_in(graph)) {
+    if (beam.name == name) return beam;
+    names.push_back(beam.name);
+  }
+  throw BadInput(
+      fmt::format("the run has no beam '{}'; {}", name,
+                  names.empty() ? "`correlator --beam` and `recorrelate --beam` make them" : suggest(name, names)));
+}
+
+int write_filterbank(const Options& options) {
+  radio::insist(isatty(STDOUT_FILENO) == 0, fmt::format("the file is binary; add > {}.fil", options.beam));
+  ClusterLocation cluster = options.cluster;
+  const DescribedRun run = DescribedRun::at(cluster);
+  const radio::BeamOutput beam = find_beam(run.graph, options.beam);
+  const auto correlator = radio::Correlator::in(run.graph);
+
+  // The span is that of the antennas' samples.
+  const auto [from, to] = options.span.resolve(run.plan, run.graph);
+  const Round cell = correlator.transform.cell_rounds();
+  const Rounds rounds = {from ? beam.lag + *from / cell * cell : run.first_kept(beam.name),
+                         to ? std::min(kForever, beam.lag + radio::divide_up(*to, cell) * cell) : kForever};
+  radio::SigprocWriter writer(correlator, beam, options.average);
+  ClusterReader reader(cluster, beam.name, false, rounds, options.follow);
+  for (std::vector<std::byte> bytes; const auto frames = reader.next(); bytes.clear()) {
+    for (Round round = frames->first; round < frames->end(); ++round) writer.add(frames->at(round), bytes);
+    write_fully(STDOUT_FILENO, bytes);
+  }
+  radio::insist(writer.times() > 0, "the beam has no whole sample in that span");
+  const std::size_t channels = correlator.transform.kept;
+  fmt::print(stderr,
+             "{}: {} samples of {:g} s in {} channels; {:.2f}% were flagged, and stand at their channel's mean\n",
+             beam.name, writer.times(), writer.sample_seconds(), channels,
+             100 * static_cast<double>(writer.flagged_values()) / static_cast<double>(writer.times() * channels));
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_option("beam", options->beam, "Its name, as given to `correlator --beam`")->required();
+  options->span.add_to(app);
+  app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
+  app.add_option("--average", options->average, "Write the mean of every N samples")
+      ->type_name("N")
+      ->check(CLI::Range(1, 1 << 30));
+  return [options] { return write_filterbank(*options); };
+}
+
+const Command kCommand(Group::radio, "beam", "Print a tied-array beam as a SIGPROC filterbank file", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,82 @@
+#include "radio/correlator/beams.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "radio/stages/cells.hpp"
+#include "radio/stages/polyphase.hpp"
+#include "radio/stages/radio.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+BeamOutput read_beam(const Graph& graph, const LogSpec& output) {
+  const Setup label = setup_of(graph, output.node);
+  const std::vector<LinkId>& links = graph.nodes[output.node].inputs;
+  const NodeId former = graph.links[links[0]].from;
+  const Setup first = setup_of(graph, former);
+  const std::size_t port = std::ranges::find(graph.nodes[former].links, links[0]) - graph.nodes[former].links.begin();
+  const auto& angles = first.get<std::vector<double>>("directions");
+  BeamOutput beam = {{output.name, {angles[2 * port], angles[2 * port + 1]}},
+                     design_of(label),
+                     output.frame_bytes,
+                     first_cell_round(label),
+                     static_cast<std::size_t>(first.get("average")),
+                     time_slices(first)};
+  const std::size_t channel_bytes = kSpectraPerRound / beam.time_slices / beam.average * sizeof(float);
+  std::size_t bytes = sizeof(Label);
+  for (std::size_t link = 0; link < links.size(); link += beam.time_slices)
+    bytes += beam.widths.emplace_back(label.input_bytes[link] / channel_bytes) * channel_bytes * beam.time_slices;
+  insist(bytes == beam.frame_bytes,
+         fmt::format("give beam '{}' the same average and time slices in every band", beam.name));
+  return beam;
+}
+
+}  // namespace
+
+Beam parse_beam(const std::string& text) {
+  const std::size_t colon = text.find(':');
+  const std::size_t comma = text.find(',');
+  const std::string name = text.substr(0, colon);
+  const auto fits = [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '_' || letter == '-'; };
+  // Hours and minutes have a colon between them too, so a name cannot be a number.
+  insist(colon < comma && comma != std::string::npos && name.find_first_not_of("0123456789") != std::string::npos,
+         fmt::format("'{}' is no beam; write NAME:RA,DEC", text));
+  insist(name.size() <= 64 && std::ranges::all_of(name, fits),
+         "a beam's name is up to 64 letters, digits, '_' and '-'");
+  const Direction towards = parse_direction(text.substr(colon + 1, comma - colon - 1), text.substr(comma + 1));
+  insist(in_range({.centre = towards}),
+         fmt::format("'{}' is no place; give right ascension, then declination, within 90 degrees", text));
+  return {name, towards};
+}
+
+std::vector<BeamOutput> beams_in(const Graph& graph) {
+  std::vector<BeamOutput> beams;
+  for (const LogSpec& output : graph.outputs) {
+    if (holds_beam(graph, output)) beams.push_back(read_beam(graph, output));
+  }
+  return beams;
+}
+
+std::string doubt_about(const Beam& beam, const Correlator& correlator) {
+  constexpr double kMostLoss = 0.02;
+  Vector mean = {};
+  double squares = 0;
+  const auto count = static_cast<double>(correlator.inputs.size());
+  for (const Input& input : correlator.inputs) {
+    for (std::size_t axis = 0; axis < 3; ++axis) mean[axis] += input.position[axis] / count;
+    squares += dot(input.position, input.position) / count;
+  }
+  const double baseline_m = std::sqrt(2 * std::abs(squares - dot(mean, mean)));  // The root mean square.
+  for (const Scan& scan : correlator.scans) {
+    const double chord = std::sqrt(std::abs(2 - 2 * dot(unit_vector(scan.centre), unit_vector(beam.towards))));
+    const double loss = delay_loss(correlator.taps, baseline_m * chord / kLightSpeed * correlator.channel_width_hz());
+    if (scan.intent == Intent::idle || loss <= kMostLoss) continue;
+    return fmt::format(
+        "beam '{}' is so far from field '{}' that it could lose {:.0f}% of its power then; give more channels",
+        beam.name, field_name(scan), 100 * std::min(loss, 1.0));
+  }
+  return {};
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,30 @@
+// Tied-array beams: as the user asks for them, and as they are found again in a graph.
+#pragma once
+
+#include "radio/correlator/correlator.hpp"
+
+namespace tidelock::radio {
+
+struct Beam {
+  std::string name;  // That of its output.
+  Direction towards;
+};
+
+Beam parse_beam(const std::string& text);  // NAME:RA,DEC. Throws BadInput.
+
+// A frame is a Label, and then float[width][16 / average] for each band, slice by slice.
+struct BeamOutput : Beam {
+  std::uint32_t design = 0;  // As its labels have it.
+  std::size_t frame_bytes = 0;
+  Round lag = 0;            // The round that has the first channels of the first cell.
+  std::size_t average = 0;  // Spectra in each value.
+  std::size_t time_slices = 1;
+  std::vector<std::size_t> widths;  // By band: its channels in each round.
+};
+
+std::vector<BeamOutput> beams_in(const Graph& graph);  // Throws BadInput.
+
+// A warning if phases alone cannot move the beam that far from the centre of a planned scan, or else nothing.
+std::string doubt_about(const Beam& beam, const Correlator& correlator);
+
+}  // namespace tidelock::radio

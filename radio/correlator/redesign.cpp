@@ -1,0 +1,81 @@
+#include "radio/correlator/redesign.hpp"
+
+#include <set>
+#include <utility>
+
+#include "radio/stages/filter_bank.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
+  const NodeSpec& node = graph.nodes[id];
+  const Setup setup = setup_of(graph, id);
+  const std::string& before = graph.nodes[graph.links[node.inputs[0]].from].stage;
+  insist(before != "sky", "the run's antennas were simulated, so no voltages were logged; run another graph instead");
+  insist(before == "input" && !graph.nodes[graph.links[node.links.at(0)].to].from_plugin &&
+             setup.get<double>("gain") == 1 && setup.get<double>("phase") == 0 && setup.get<double>("delay") == 0,
+         fmt::format("'{}' has stages of your own beside it, or corrections that were edited in; write the new graph "
+                     "yourself, and give it to `replay --graph`",
+                     node.name));
+  for (Correction range : bandpass_of(setup)) {
+    range.input = static_cast<std::uint16_t>(design.known_as.size());
+    design.gains.push_back(range);
+  }
+  design.known_as.push_back(known_as(setup));
+  design.kurtosis_sigmas = value_or(setup, "kurtosis", 0.0);
+  const std::size_t max_delay = setup.get("max_delay");
+  design.spare_delay = max_delay - std::min(max_delay, design.geometric_delay());
+}
+
+}  // namespace
+
+Design design_in(const Graph& graph) {
+  const Correlator run = Correlator::in(graph);
+  Design design = {.observation = run.observation,
+                   .scans = run.scans,
+                   .polarisations = run.polarisations,
+                   .mount = run.mount,
+                   .telescope = run.telescope,
+                   .dishes_m = run.dishes_m,
+                   .feeds = run.feeds,
+                   .real = run.real,
+                   .channels = std::max(run.transform.kept, run.transform.frame_bytes / sizeof(Cell)),
+                   .frame_bytes = run.transform.frame_bytes,
+                   .taps = run.taps,
+                   .integration = run.integration_rounds,
+                   .gain_channels = run.gain_channels,
+                   .control = !run.control.empty(),
+                   .lead_s = run.lead_s};
+  std::ranges::replace(design.dishes_m, 0.0, 1.0);  // Older graphs do not say.
+  for (std::size_t antenna = 0; antenna < run.antennas(); ++antenna)
+    design.layout.push_back({run.antenna_name(antenna), run.inputs[antenna * run.polarisations].position});
+  for (const Input& input : run.inputs) read_filter_bank(graph, input.filter_bank, design);
+  return design;
+}
+
+void keep_antennas(Design& design, const std::vector<std::string>& names) {
+  const Design whole = design;
+  const std::vector<std::string> inputs = whole.input_names();
+  std::set<std::size_t> kept;
+  for (const std::string& name : names) {
+    for (const std::size_t input : inputs_named(inputs, name)) kept.insert(input / whole.polarisations);
+  }
+  design.layout.clear();
+  design.dishes_m.clear();
+  design.gains.clear();
+  design.known_as.clear();
+  for (const std::size_t antenna : kept) {
+    design.layout.push_back(whole.layout[antenna]);
+    design.dishes_m.push_back(whole.dishes_m[antenna]);
+    for (std::size_t input = antenna * whole.polarisations; input < (antenna + 1) * whole.polarisations; ++input) {
+      for (Correction range : whole.gains) {
+        if (std::exchange(range.input, design.known_as.size()) == input) design.gains.push_back(range);
+      }
+      design.known_as.push_back(whole.known_as[input]);
+    }
+  }
+  design.spare_delay += whole.geometric_delay() - design.geometric_delay();
+}
+
+}  // namespace tidelock::radio

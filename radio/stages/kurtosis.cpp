@@ -1,0 +1,64 @@
+#include "radio/stages/kurtosis.hpp"
+
+#include <bit>
+#include <cmath>
+
+namespace tidelock::radio {
+namespace {
+
+constexpr std::size_t kLeastSpectra = 64;
+
+// The estimator is skewed, so this takes it for a gamma variable with its variance and skewness, by the cube root of
+// Wilson and Hilferty.
+double kurtosis_at(double spectra, double sigmas) {
+  const double m = spectra;
+  const double deviation = 2 * m / std::sqrt((m - 1) * (m + 2) * (m + 3));
+  const double skew = 2 * (5 * m - 7) / ((m + 4) * (m + 5)) * std::sqrt((m + 2) * (m + 3) / (m - 1));
+  const double root = 1 + skew * sigmas / 6 - skew * skew / 36;
+  return 1 + deviation * 2 / skew * (root * root * root - 1);
+}
+
+}  // namespace
+
+KurtosisFlagger::KurtosisFlagger(std::size_t channels, double sigmas)
+    : limits_(kWindowCells * kSpectraPerRound + 1, {0, 1}), window_(kWindowCells * channels), totals_(channels) {
+  for (std::size_t count = kLeastSpectra; count < limits_.size(); ++count) {
+    const auto m = static_cast<double>(count);
+    const auto ratio = [&](double from_mean) { return (kurtosis_at(m, from_mean) * (m - 1) / (m + 1) + 1) / m; };
+    limits_[count] = {ratio(-sigmas), ratio(sigmas)};
+  }
+}
+
+// A saturated value counts as the least that it could have been.
+KurtosisFlagger::Moments KurtosisFlagger::moments_of(const Cell& cell) {
+  Moments moments;
+  for (const std::int32_t both : std::bit_cast<std::array<std::int16_t, kSpectraPerRound>>(cell)) {
+    const std::int32_t re = ((both & 0xFF) ^ 0x80) - 0x80;
+    const std::int32_t im = both >> 8;
+    const std::uint32_t is_there = both != std::bit_cast<std::int16_t>(kFlagged) ? 1 : 0;
+    const std::uint32_t power = (re * re + im * im) & -is_there;
+    moments.count += is_there;
+    moments.sum += power;
+    moments.squares += power * power;
+  }
+  return moments;
+}
+
+void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
+  Moments* oldest = &window_[cell % kWindowCells * totals_.size()];
+  for (std::size_t channel = 0; channel < totals_.size(); ++channel, ++oldest) {
+    const Moments newest = moments_of(channels[channel]);
+    Moments& total = totals_[channel];
+    total = {total.count + newest.count - oldest->count, total.sum + newest.sum - oldest->sum,
+             total.squares + newest.squares - oldest->squares};
+    *oldest = newest;
+    const Limits& limits = limits_.at(total.count);
+    const auto squares = static_cast<double>(total.squares);
+    const double scale = static_cast<double>(total.sum) * total.sum;
+    if (squares >= limits.least * scale && squares <= limits.most * scale) continue;
+    // What was saturated is still counted as that, or a gain that is far too high would pass for a carrier.
+    for (Sample& value : channels[channel]) value = value == kSaturated ? kSaturated : kFlagged;
+  }
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,41 @@
+// Flags interference by its spectral kurtosis, the estimator of Nita and Gary. That is 1 for noise of any power, less
+// for a steady carrier, and more for bursts.
+#pragma once
+
+#include <tidelock/stage.hpp>
+
+#include "radio/stages/frames.hpp"
+
+namespace tidelock::radio {
+
+// Each cell is judged together with the 15 before it in its channel, so nothing is held back.
+class KurtosisFlagger {
+ public:
+  static constexpr std::size_t kWindowCells = 16;
+
+  // Noise is flagged about as often as a normal variable is `sigmas` from its mean.
+  KurtosisFlagger(std::size_t channels, double sigmas);
+
+  void flag(std::uint64_t cell, std::span<Cell> channels);  // Call it for every cell, in order.
+  void state(State& state) { state(window_, totals_); }
+
+ private:
+  // Of the power, in whole numbers, so that what leaves the window leaves no trace.
+  struct Moments {
+    std::uint32_t count = 0;
+    std::uint32_t sum = 0;
+    std::uint64_t squares = 0;
+  };
+  struct Limits {
+    double least = 0;
+    double most = 0;
+  };
+
+  static Moments moments_of(const Cell& cell);
+
+  std::vector<Limits> limits_;   // By count: of squares / sum^2.
+  std::vector<Moments> window_;  // [kWindowCells][channels]
+  std::vector<Moments> totals_;
+};
+
+}  // namespace tidelock::radio
