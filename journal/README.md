@@ -67,6 +67,11 @@ present ones. Begin with the first four.
 **The observatory**
 
 - [The correlator's arithmetic](observatory/correlator-same-bits.md)
+- [Faster kernels, with the same bits](observatory/faster-kernels.md)
+- [Transforms that span rounds](observatory/transforms-that-span-rounds.md)
+- [Tied-array beams](observatory/tied-array-beams.md)
+- [Flagging by spectral kurtosis](observatory/spectral-kurtosis.md)
+- [Measurement Sets while the night goes on](observatory/live-measurement-sets.md)
 - [What checking the correlator against theory found](observatory/correlator-against-theory.md)
 - [Dead antennas and corrections go through the log](observatory/operators-orders.md)
 - [The corner turn is the network](observatory/the-corner-turn.md)
@@ -105,6 +110,7 @@ present ones. Begin with the first four.
 - [Keeping readers and strangers out of the way](clients/readers-and-strangers.md)
 - [Serving the page and the metrics](clients/serving-the-page.md)
 - [The Python client](clients/python-client.md)
+- [`verify-stage` in two processes](clients/verify-stage-in-two-processes.md)
 
 **Testing**
 

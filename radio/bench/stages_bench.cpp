@@ -48,9 +48,16 @@ void kurtosis(benchmark::State& state) {
 
 void tied_beam(benchmark::State& state) {
   const std::size_t inputs = state.range(0);
-  const Params params = {{"directions", std::vector{100.1, -45.0}}, {"positions", std::vector(3 * inputs, 100.0)},
-                         {"channels", state.range(1)}, {"first_channel", 0}, {"band_channels", 128}, {"held_back", 0}, {"average", 16}, {"lag", 0}};
-  Rig rig(tied_beam_type(), {antenna_params(params), {state.range(1) * inputs * sizeof(Cell)}, {state.range(1) * sizeof(float)}});
+  const Params params = {{"directions", std::vector{100.1, -45.0}},
+                         {"positions", std::vector(3 * inputs, 100.0)},
+                         {"channels", state.range(1)},
+                         {"first_channel", 0},
+                         {"band_channels", 128},
+                         {"held_back", 0},
+                         {"average", 16},
+                         {"lag", 0}};
+  Rig rig(tied_beam_type(),
+          {antenna_params(params), {state.range(1) * inputs * sizeof(Cell)}, {state.range(1) * sizeof(float)}});
   time_rounds(state, rig, 1);
 }
 

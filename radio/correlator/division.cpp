@@ -43,7 +43,8 @@ Division divide_among_engines(const Design& design) {
   // Each slice multiplies the links, so there are no more than keep an engine's traffic near the mean of the machines.
   // That mean counts a spectrum at both ends, so engines on two machines in five are enough.
   // Each also sends whole results, which with many channels would add more traffic than it evens out.
-  const bool are_results_small = 8 * slice_bytes(design.channels, inputs, design.integration) <= inputs * channels * sizeof(Cell);
+  const bool are_results_small =
+      8 * slice_bytes(design.channels, inputs, design.integration) <= inputs * channels * sizeof(Cell);
   const std::size_t least = std::max(needed, are_results_small ? 2 * machines / 5 : 0);
   while (channels * division.time_slices < least && can_slice(design, 2 * division.time_slices))
     division.time_slices *= 2;

@@ -1,5 +1,4 @@
 // The commands that `tidelock` hands over to `tidelock-ms`.
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <atomic>
@@ -60,9 +59,8 @@ radio::Exporter::Options export_options(const SetOptions& options, const std::st
 
 int export_standard_input(const SetOptions& options) {
   const Graph graph = load_graph(options.graph).graph;
-  static std::array<char, kMiB> buffer;
+  static std::array<char, 64 * kKiB> buffer;
   std::setvbuf(stdin, buffer.data(), _IOFBF, buffer.size());
-  fcntl(STDIN_FILENO, F_SETPIPE_SZ, buffer.size());
   // The first label says which output this is, and so how large its frames are.
   radio::Label label;
   std::size_t got = std::fread(static_cast<void*>(&label), 1, sizeof label, stdin);

@@ -38,7 +38,7 @@ std::string Exporter::path_of(const Scan& scan) const {
 void Exporter::add(ByteView frame) {
   const Integration* integration = integrations_.add(frame);
   const Label& label = integrations_.last_label();
-  if (set_ && is_by_scan() && (label.scan.number != scan_ || label.scan.intent == Intent::idle)) close();
+  if (written_ > 0 && is_by_scan() && (label.scan.number != scan_ || label.scan.intent == Intent::idle)) close();
   if (rounds_.empty()) {
     rounds_.first = label.round;
     sha256_.emplace();
@@ -48,25 +48,21 @@ void Exporter::add(ByteView frame) {
   if (integration != nullptr && integration->scan.intent != Intent::idle) write(*integration);
 }
 
-void Exporter::open(const Scan& scan) {
+void Exporter::begin_set(const Scan& scan) {
   path_ = path_of(scan);
   scan_ = scan.number;
   losses_.assign(correlator_.inputs.size(), {});
   insist_is_free(path_);
   insist_is_free(path_while_open());
-  set_.emplace(path_while_open(), describe(correlator_));
 }
 
 void Exporter::write(const Integration& integration) {
+  if (written_ == 0) begin_set(integration.scan);
   MeasurementSet::Moment& moment = moments_[written_++ % moments_.size()];
   convert(correlator_, integration, options_.flagging, moment);
   await_write();
-  if (!set_)
-    options_.guard([&] {
-      open(integration.scan);
-      set_->note({});
-    });
   writing_ = std::async(std::launch::async, options_.guard, [this, &moment, keywords = origin()] {
+    if (!set_) set_.emplace(path_while_open(), describe(correlator_));
     set_->add(moment);
     set_->note(keywords);
   });
@@ -113,7 +109,7 @@ void Exporter::count_losses(const Integration& integration) {
 }
 
 void Exporter::finish() {
-  if (set_) close();
+  if (written_ > 0) close();
   insist(has_written_,
          fmt::format("the input holds no whole integration of a scan; the first is complete by round {}",
                      correlator_.first_slice(correlator_.scans[0].from / correlator_.integration_rounds + 1)));

@@ -37,7 +37,7 @@ class Exporter {
   bool is_by_scan() const;
   std::string path_of(const Scan& scan) const;
   std::string path_while_open() const { return is_by_scan() ? path_ + ".partial" : path_; }
-  void open(const Scan& scan);
+  void begin_set(const Scan& scan);
   void write(const Integration& integration);
   void await_write();
   void close();

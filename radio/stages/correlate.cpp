@@ -99,7 +99,7 @@ class Correlate : public Stage {
 
   template <class Baseline>
   void finish() {
-    const std::size_t bytes = channel_result_bytes(inputs_) * (sizeof(Baseline) / sizeof(Visibility));
+    const std::size_t bytes = channel_result_bytes(inputs_) * (is_exact_ ? 2 : 1);
     leaving_.resize(channels_.size() * bytes);
     std::byte* result = leaving_.data();
     for (Integrator& channel : channels_) {

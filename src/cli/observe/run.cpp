@@ -55,8 +55,8 @@ void go_on_logging(ClientSession& session, Status& status) {
 int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
-  ProcessorFlag().warn(graph, built_in_stages(), run.clock.rate);
   require_room(graph, run.machines);
+  ProcessorFlag().warn(graph, built_in_stages(), run.clock.rate);
   remember_code(graph);
 
   EventLoop loop;
