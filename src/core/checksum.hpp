@@ -13,6 +13,9 @@ namespace tidelock {
 // CRC-32C without the final inversion, so that a result can seed the next call. Guards against accidents.
 std::uint32_t checksum(ByteView bytes, std::uint32_t seed = ~0U);
 
+// Takes each of `sums` on over `size` bytes, which are `stride` after the last one's. Faster than one at a time.
+void extend_checksums(std::span<std::uint32_t> sums, const std::byte* bytes, std::size_t size, std::size_t stride);
+
 // SHA-256 in hexadecimal. Names content.
 std::string sha256(ByteView bytes);
 

@@ -1,15 +1,22 @@
 #include "log/erasure_coder.hpp"
 
 #include <isa-l/erasure_code.h>
+#include <bit>
 #include <cstring>
 
 namespace tidelock {
 namespace {
 constexpr std::size_t kTableBytes = 32;  // For each coefficient.
 constexpr int kPadding = 0xA5;           // Zeros would look like a torn write.
+constexpr std::size_t kBlockBytes = 128 * kKiB;
 
 using Bytes = std::vector<unsigned char>;
 using Rows = std::vector<unsigned char*>;
+
+std::byte* as_bytes(unsigned char* row) { return reinterpret_cast<std::byte*>(row); }
+
+// A block stays in the cache through all passes. In one pass, a checksum would stall on bytes that were just stored.
+Round block_rounds(const RecordFormat& whole) { return std::bit_ceil(whole.fit(kBlockBytes)); }
 
 Bytes tables_for(std::span<const unsigned char> rows, int k) {
   Bytes tables(kTableBytes * rows.size());
@@ -48,69 +55,92 @@ std::vector<Frames> ErasureCoder::encode(const Frames& whole) const {
   std::vector<Frames> shards;
   Rows rows;
   for (Shard shard = 1; shard <= code_.n; ++shard) shards.push_back({whole.first, format(shard), allocate(size, rows)});
-  const auto finish = [&](std::size_t row, Round round) {
-    auto* record = reinterpret_cast<std::byte*>(rows[row] + (round - whole.first) * stride);
-    shards[row].format.finish(record, round, whole.commit_mark(round));
-  };
 
-  for (Round round = whole.first; round < whole.end(); ++round) {
-    ByteView rest = whole.at(round);
-    for (std::size_t row = 0; row < code_.k; ++row) {
-      unsigned char* record = rows[row] + (round - whole.first) * stride;
-      const std::size_t taken = std::min(shard_bytes, rest.size());
-      std::memcpy(record, rest.data(), taken);
-      std::memset(record + taken, kPadding, shard_bytes - taken);
-      rest = rest.subspan(taken);
-      finish(row, round);
+  for (Round first = whole.first, end = 0; first < whole.end(); first = end) {
+    end = std::min(first + block_rounds(whole.format), whole.end());
+    Rows block = rows;
+    for (unsigned char*& row : block) row += (first - whole.first) * stride;
+    for (Round round = first; round < end; ++round) {
+      ByteView rest = whole.at(round);
+      for (std::size_t row = 0; row < code_.k; ++row) {
+        unsigned char* record = block[row] + (round - first) * stride;
+        const std::size_t taken = std::min(shard_bytes, rest.size());
+        std::memcpy(record, rest.data(), taken);
+        std::memset(record + taken, kPadding, stride - taken);
+        rest = rest.subspan(taken);
+      }
     }
-  }
-  multiply(parity_tables_, {rows.begin(), rows.begin() + code_.k}, {rows.begin() + code_.k, rows.end()}, size);
-  for (std::size_t row = code_.k; row < code_.n; ++row) {
-    for (Round round = whole.first; round < whole.end(); ++round) finish(row, round);
+    multiply(parity_tables_, {block.begin(), block.begin() + code_.k}, {block.begin() + code_.k, block.end()},
+             (end - first) * stride);
+    for (Round round = first; round < end; ++round) {
+      const Round mark = whole.commit_mark(round);
+      for (unsigned char* row : block) shards[0].format.mark(as_bytes(row) + (round - first) * stride, round, mark);
+    }
+    for (std::size_t row = 0; row < code_.n; ++row) shards[row].format.finish(as_bytes(block[row]), {first, end});
   }
   return shards;
 }
 
-Frames ErasureCoder::decode(const std::map<Shard, Frames>& shards) const {
+Bytes ErasureCoder::factors(const std::map<Shard, Frames>& shards, std::span<const Shard> wanted) const {
   const int k = code_.k;
-  TL_ASSERT(std::ssize(shards) == k && !shards.contains(kWhole));
+  Bytes given;
+  for (const auto& [shard, frames] : shards)
+    given.insert(given.end(), matrix_.begin() + (shard - 1) * k, matrix_.begin() + shard * k);
+  Bytes inverse(given.size());
+  const bool inverted = gf_invert_matrix(given.data(), inverse.data(), k) == 0;
+  TL_ASSERT(inverted);
+  Bytes rows;
+  for (const Shard shard : wanted) {
+    for (int column = 0; column < k; ++column) {
+      unsigned char& factor = rows.emplace_back();
+      for (int i = 0; i < k; ++i) factor ^= gf_mul(matrix_[(shard - 1) * k + i], inverse[i * k + column]);
+    }
+  }
+  return rows;
+}
+
+Frames ErasureCoder::decode(const std::map<Shard, Frames>& shards, Shard wanted) const {
+  TL_ASSERT(shards.size() == code_.k && !shards.contains(kWhole));
+  const RecordFormat& result = format(wanted);
   const Frames& any = shards.begin()->second;
   Round count = kForever;
   Rows given;
-  Bytes matrix;
   for (const auto& [shard, frames] : shards) {
     TL_ASSERT(frames.first == any.first);
     count = std::min(count, frames.end() - frames.first);
     given.push_back(reinterpret_cast<unsigned char*>(const_cast<std::byte*>(frames.records.data())));
-    matrix.insert(matrix.end(), matrix_.begin() + (shard - 1) * k, matrix_.begin() + shard * k);
   }
-  Bytes inverse(matrix.size());
-  const bool inverted = gf_invert_matrix(matrix.data(), inverse.data(), k) == 0;
-  TL_ASSERT(inverted);
-
   const std::size_t stride = format(1).record_bytes();
-  Buffers data;
-  Rows missing;
-  Bytes missing_rows;
-  for (Shard shard = 1; shard <= k; ++shard) {
-    data.push_back(shards.contains(shard) ? shards.at(shard).records : allocate(count * stride, missing));
-    if (!shards.contains(shard))
-      missing_rows.insert(missing_rows.end(), inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k);
-  }
-  if (!missing.empty()) multiply(tables_for(missing_rows, k), given, missing, count * stride);
+  const auto finish = [&](std::byte* records, Round from, Round to) {
+    for (Round i = from; i < to; ++i)
+      result.mark(records + i * result.record_bytes(), any.first + i, any.commit_mark(any.first + i));
+    result.finish(records + from * result.record_bytes(), {any.first + from, any.first + to});
+  };
 
-  const RecordFormat& whole = format(kWhole);
+  Buffers parts;
+  std::vector<Shard> missing;
+  Rows rows;
+  const auto make = [&](Shard shard) { return missing.push_back(shard), allocate(count * stride, rows); };
+  if (wanted != kWhole) parts.push_back(make(wanted));
+  for (Shard shard = 1; wanted == kWhole && shard <= code_.k; ++shard)
+    parts.push_back(shards.contains(shard) ? shards.at(shard).records : make(shard));
+  if (!missing.empty()) multiply(tables_for(factors(shards, missing), code_.k), given, rows, count * stride);
+  if (wanted != kWhole) return finish(as_bytes(rows[0]), 0, count), Frames{any.first, result, parts[0]};
+
   const std::size_t shard_bytes = format(1).frame_bytes();
-  return {any.first, whole, Buffer::build(count * whole.record_bytes(), [&](std::span<std::byte> records) {
-            for (Round i = 0; i < count; ++i) {
-              std::byte* record = &records[i * whole.record_bytes()];
-              for (std::size_t at = 0; at < whole.frame_bytes(); at += shard_bytes) {
-                std::memcpy(record + at, data[at / shard_bytes].data() + i * stride,
-                            std::min(shard_bytes, whole.frame_bytes() - at));
-              }
-              whole.finish(record, any.first + i, any.commit_mark(any.first + i));
-            }
-          })};
+  const auto join = [&](std::span<std::byte> records) {
+    for (Round from = 0, to = 0; from < count; from = to) {
+      to = std::min(from + block_rounds(result), count);
+      for (Round i = from; i < to; ++i) {
+        for (std::size_t part = 0, at = 0; at < result.frame_bytes(); ++part, at += shard_bytes) {
+          std::memcpy(&records[i * result.record_bytes() + at], parts[part].data() + i * stride,
+                      std::min(shard_bytes, result.frame_bytes() - at));
+        }
+      }
+      finish(records.data(), from, to);
+    }
+  };
+  return {any.first, result, Buffer::build(count * result.record_bytes(), join)};
 }
 
 }  // namespace tidelock

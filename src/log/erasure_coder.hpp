@@ -20,10 +20,13 @@ class ErasureCoder {
   Frames encode(const Frames& whole, Shard shard) const {
     return shard == kWhole ? whole : encode(whole).at(shard - 1);
   }
-  // From k shards that begin at the same round, as far as the shortest goes.
-  Frames decode(const std::map<Shard, Frames>& shards) const;
+  // The whole frames, or another shard, from k shards that begin at the same round, as far as the shortest goes.
+  Frames decode(const std::map<Shard, Frames>& shards, Shard wanted = kWhole) const;
 
  private:
+  // For each of `wanted`, the k factors that make it out of those shards.
+  std::vector<unsigned char> factors(const std::map<Shard, Frames>& shards, std::span<const Shard> wanted) const;
+
   Code code_;
   std::vector<RecordFormat> formats_;  // By shard.
   std::vector<unsigned char> matrix_;  // n rows of k. Any k of them can be inverted.

@@ -68,8 +68,7 @@ void Gatherer::ask_another() {
     if (frames.records.empty()) return ask_another();
     shards_.emplace(shard, frames);
     if (shards_.size() < segment_.code.k) return;
-    const ErasureCoder codes = coder();
-    finish(codes.encode(codes.decode(shards_), wanted_));
+    finish(coder().decode(shards_, wanted_));
   };
   fetchers_.try_emplace(shard, access_)
       .first->second.fetch(request(shard), machines_with(segment_, shard), take, segment_.code);

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "core/checksum.hpp"
@@ -28,10 +29,17 @@ RecordFormat::RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t fram
   seed_ = checksum(std::as_bytes(std::span(place)));
 }
 
-std::uint32_t RecordFormat::checksum_of(Round round, const std::byte* record) const {
-  const std::uint32_t seed = checksum(std::as_bytes(std::span(&round, 1)), seed_);
-  const std::uint32_t sum = checksum({record, frame_bytes_ + 4}, seed);
-  return sum == 0 ? 1 : sum;  // So that a hole in a file is never a record.
+std::array<std::uint32_t, RecordFormat::kGroup> RecordFormat::checksums_of(Rounds group,
+                                                                           const std::byte* records) const {
+  std::array<Round, kGroup> rounds{};
+  std::iota(rounds.begin(), rounds.end(), group.first);
+  std::array<std::uint32_t, kGroup> all{};
+  all.fill(seed_);
+  const std::span sums = std::span(all).first(group.end - group.first);
+  extend_checksums(sums, std::as_bytes(std::span(rounds)).data(), sizeof(Round), sizeof(Round));
+  extend_checksums(sums, records, frame_bytes_ + 4, record_bytes());
+  std::ranges::replace(sums, 0U, 1U);  // So that a hole in a file is never a record.
+  return all;
 }
 
 Buffer RecordFormat::slice(const Buffer& records, Round skip, Round count) const {
@@ -42,17 +50,27 @@ Buffer RecordFormat::make(Round first, ByteView frames, Round committed) const {
   const Round count = frames.size() / frame_bytes_;
   TL_ASSERT(committed <= first && first + count - committed <= UINT32_MAX);
   return Buffer::build(count * record_bytes(), [&](std::span<std::byte> records) {
-    for (Round i = 0; i < count; ++i) {
-      std::byte* record = &records[i * record_bytes()];
-      std::memcpy(record, &frames[i * frame_bytes_], frame_bytes_);
-      finish(record, first + i, committed);
+    for (Round from = 0; from < count; from += kGroup) {
+      const Round to = std::min(from + kGroup, count);
+      for (Round i = from; i < to; ++i) {
+        std::memcpy(&records[i * record_bytes()], &frames[i * frame_bytes_], frame_bytes_);
+        mark(&records[i * record_bytes()], first + i, committed);
+      }
+      finish(&records[from * record_bytes()], {first + from, first + to});
     }
   });
 }
 
-void RecordFormat::finish(std::byte* record, Round round, Round commit_mark) const {
+void RecordFormat::mark(std::byte* record, Round round, Round commit_mark) const {
   store_word(record + frame_bytes_, static_cast<std::uint32_t>(round - commit_mark));
-  store_word(record + frame_bytes_ + 4, checksum_of(round, record));
+}
+
+void RecordFormat::finish(std::byte* records, Rounds rounds) const {
+  for (Round first = rounds.first; first < rounds.end; first += kGroup) {
+    const Round count = std::min(kGroup, rounds.end - first);
+    const auto sums = checksums_of({first, first + count}, records);
+    for (Round i = 0; i < count; ++i, records += record_bytes()) store_word(records + frame_bytes_ + 4, sums[i]);
+  }
 }
 
 ByteView RecordFormat::frame(const Buffer& records, Round index) const {
@@ -66,7 +84,7 @@ Round RecordFormat::commit_mark(Round first, const Buffer& records, Round index)
 
 bool RecordFormat::is_sound(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
-  return load_word(record + frame_bytes_ + 4) == checksum_of(first + index, record);
+  return load_word(record + frame_bytes_ + 4) == checksums_of({first + index, first + index + 1}, record)[0];
 }
 
 bool RecordFormat::mark_is_one_bit_off(Round round, const std::byte* record) const {
@@ -94,9 +112,15 @@ bool RecordFormat::may_be_torn(Round first, const Buffer& records, Round index) 
 }
 
 Buffer RecordFormat::sound_prefix(Round first, const Buffer& records) const {
-  Round sound = 0;
-  while (sound < count(records) && is_sound(first, records, sound)) ++sound;
-  return slice(records, 0, sound);
+  const Round all = count(records);
+  for (Round from = 0; from < all; from += kGroup) {
+    const Round to = std::min(from + kGroup, all);
+    const auto sums = checksums_of({first + from, first + to}, records.data() + from * record_bytes());
+    for (Round i = from; i < to; ++i) {
+      if (load_word(records.data() + (i + 1) * record_bytes() - 4) != sums[i - from]) return slice(records, 0, i);
+    }
+  }
+  return slice(records, 0, all);
 }
 
 }  // namespace tidelock

@@ -5,6 +5,8 @@
 // log, epoch, shard and round, so a record in the wrong place is as unsound as a damaged one.
 #pragma once
 
+#include <array>
+
 #include "log/layout.hpp"
 
 namespace tidelock {
@@ -22,8 +24,9 @@ class RecordFormat {
   Buffer slice(const Buffer& records, Round skip, Round count = kForever) const;
 
   Buffer make(Round first, ByteView frames, Round committed) const;
-  // Completes a record whose frame is in place.
-  void finish(std::byte* record, Round round, Round commit_mark) const;
+  // Records whose frames are in place are completed in two steps: each is marked, and then all are finished.
+  void mark(std::byte* record, Round round, Round commit_mark) const;
+  void finish(std::byte* records, Rounds rounds) const;
   ByteView frame(const Buffer& records, Round index) const;
   // When this record was made, all rounds below the mark had been committed.
   Round commit_mark(Round first, const Buffer& records, Round index) const;
@@ -34,7 +37,8 @@ class RecordFormat {
 
  private:
   static constexpr std::size_t kTrailerBytes = 8;
-  std::uint32_t checksum_of(Round round, const std::byte* record) const;
+  static constexpr Round kGroup = 16;  // So many records' checksums are worked out together.
+  std::array<std::uint32_t, kGroup> checksums_of(Rounds group, const std::byte* records) const;
   bool mark_is_one_bit_off(Round round, const std::byte* record) const;
 
   std::size_t frame_bytes_;

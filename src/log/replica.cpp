@@ -59,14 +59,13 @@ void Replica::read_file(Rounds rounds, Source source, std::function<void(Buffer)
 // Forgets the rounds whose records are unsound or absent, and returns the records before the first of them.
 Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
   const Round present = format_.count(records);
-  Round sound_prefix = present;
+  const Round sound_prefix = format_.count(format_.sound_prefix(rounds.first, records));
   for (Round i = 0; i < present; ++i) {
-    if (format_.is_sound(rounds.first, records, i)) {
+    if (i < sound_prefix || format_.is_sound(rounds.first, records, i)) {
       commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.first, records, i));
     } else {
       durable_.remove({rounds.first + i, rounds.first + i + 1});
       if (!format_.may_be_torn(rounds.first, records, i)) decayed_.add({rounds.first + i, rounds.first + i + 1});
-      sound_prefix = std::min(sound_prefix, i);
     }
   }
   // The file has these, so the read failed. They may be whole, and must not be cut off as a torn write would be.

@@ -13,10 +13,10 @@ namespace {
 constexpr Round kFirst = 1000;
 constexpr Round kCount = 3;
 
-Frames noise(const ErasureCoder& coder) {
+Frames noise(const ErasureCoder& coder, Round count = kCount) {
   const RecordFormat& format = coder.format(kWhole);
   std::mt19937 random;
-  std::vector<std::byte> frames(kCount * format.frame_bytes());
+  std::vector<std::byte> frames(count * format.frame_bytes());
   std::ranges::generate(frames, [&] { return static_cast<std::byte>(random()); });
   return {kFirst, format, format.make(kFirst, frames, kFirst - 7)};
 }
@@ -37,6 +37,23 @@ TEST(ErasureCoder, AnyKShardsGiveBackTheVeryRecordsAtEveryWidthAndAwkwardSize) {
         ASSERT_EQ(coder.decode(given).records.text(), whole.records.text()) << machines << " " << frame_bytes;
       }
     }
+  }
+}
+
+TEST(ErasureCoder, ALongBatchComesBackWholeOrAsAnyShard) {
+  const Code code = Code::choose(true, Code::kWidest);
+  const ErasureCoder coder(1, 2, 3, 4096, code);
+  const Frames whole = noise(coder, 109);
+  const std::vector<Frames> shards = coder.encode(whole);
+  for (unsigned chosen = 0; chosen < 1U << code.n; ++chosen) {
+    if (std::popcount(chosen) != code.k) continue;
+    std::map<Shard, Frames> given;
+    for (std::size_t i = 0; i < code.n; ++i) {
+      if (chosen >> i & 1) given.emplace(code.shard_of(i), shards[i]);
+    }
+    for (Shard wanted = kWhole; wanted <= code.n; ++wanted)
+      ASSERT_TRUE(coder.decode(given, wanted).records == (wanted == kWhole ? whole : shards[wanted - 1]).records)
+          << chosen;
   }
 }
 

@@ -16,6 +16,21 @@ TEST(Record, GivesBackItsFrameAndTheCommitMarkOfItsBatch) {
   EXPECT_EQ(kFormat.commit_mark(100, records, 2), 90U);
 }
 
+// One by itself is checksummed in another way than many together.
+TEST(Record, IsTheSameInABatchOfAnyLengthAndDamageIsFoundAtAnyPlaceInOne) {
+  constexpr Round kCount = 45;
+  for (const std::uint32_t frame_bytes : {4, 8, 588, 4096}) {
+    const RecordFormat format(1, 2, 3, frame_bytes);
+    const Buffer records = make_records(format, {100, 100 + kCount});
+    EXPECT_EQ(format.count(format.sound_prefix(100, records)), kCount);
+    for (Round i = 0; i < kCount; ++i) {
+      ASSERT_TRUE(format.slice(records, i, 1) == make_records(format, {100 + i, 101 + i}));
+      ASSERT_EQ(format.count(format.sound_prefix(100, with_bit_flipped(records, 8 * i * format.record_bytes() + i))),
+                i);
+    }
+  }
+}
+
 TEST(Record, AnyFlippedBitMakesItUnsound) {
   const Buffer record = make_records(kFormat, {100, 101});
   ASSERT_TRUE(kFormat.is_sound(100, record, 0));
