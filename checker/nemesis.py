@@ -79,7 +79,7 @@ def play(name, seed, rate, folder, program=PROGRAM):
     pacing = rng.choice(["elastic", "elastic", "elastic", "greedy"])
     pacing = setting.pacing or pacing
     disks = setting.disks or best_disks()
-    agent_options = ["--direct-io"] * (rng.random() < 0.25 and disks == "ext4") + ["--no-encrypt"] * (seed % 5 == 3)
+    agent_options = ["--no-encrypt"] * (seed % 5 == 3)
     os.environ["TIDELOCK_NO_ENCRYPT"] = str(int("--no-encrypt" in agent_options))
     usable = sorted(os.sched_getaffinity(0))
     cores = rng.sample(usable, min(setting.cores, len(usable))) if setting.cores else None

@@ -38,7 +38,7 @@ def add_trial_options(command, name):
     command.add_argument("--seconds", type=float, default=15)
     command.add_argument("--warm-up", type=float, default=4, help="seconds before those, which are not counted")
     command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
-    command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
+    command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--no-pinning")
     command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name, and with --remote have the faster machines send more of the antennas")
     command.add_argument("--remote", action="store_true", help="send each antenna from another machine than the one that logs it")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")

@@ -114,7 +114,7 @@ def main(profile, seed, seconds, out, *chosen):
     world = (Folder if profile == "folder" else World)(out / "root", out, rng.choice(sizes), members, rng, "480M" if profile == "cramped" else "32G")
     if profile == "addresses": world.port = 7420
     lab = Lab(world, seed)
-    world.note("begin", profile=profile, seed=seed, machines=len(world.machines), options=world.options, skew=world.skew)
+    world.note("begin", profile=profile, seed=seed, machines=len(world.machines), skew=world.skew)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         machines = rng.choice([2, 3, *[len(world.machines)] * 4]) if profile.startswith("storm") else len(world.machines)  # The rest join later.

@@ -28,7 +28,7 @@ def listed(paths):
 class World:
     def __init__(self, root, out, machines, members, rng, disk_size):
         self.root, self.out, self.rng, self.disk_size = root, out, random.Random(rng.random()), disk_size
-        self.options, self.port, self.skew = rng.choice([[], [], [], ["--direct-io"]]), rng.choice([0, 7420]), rng.choice([0, 0, 3600]) * bool(members)
+        self.port, self.skew = rng.choice([0, 7420]), rng.choice([0, 0, 3600]) * bool(members)
         self.machines, self.members = [f"m{i}" for i in range(machines)], [f"e{i}" for i in range(members)]
         self.address = {name: f"10.77.0.{i + 1}" for i, name in enumerate(["client", *self.members, *self.machines])}
         self.at = ["--etcd", ",".join(f"http://{self.address[e]}:2379" for e in self.members), "--key", f"{root}/key"]
@@ -59,7 +59,7 @@ class World:
             clocks = ["env", f"LD_PRELOAD={built('skew.cpp', 'skew.so')}", f"SKEW={self.rng.randint(-self.skew, self.skew)}",  # Each start is a boot.
                       "unshare", "--time", "--monotonic", self.rng.choice([5 - int(time.monotonic()), self.rng.randrange(10**7)])]
             cores = ["taskset", "-c", self.rng.choice([*os.sched_getaffinity(0)])] * self.crowded
-            return [*clocks, *cores, TIDELOCK, "agent", *["--coordinate-only"] * (name == "m10" and bool(self.port)), *self.at, "--name", name, "--dir", self.data(name), "--listen", f"{self.address[name]}:{self.port}", *self.options]
+            return [*clocks, *cores, TIDELOCK, "agent", *["--coordinate-only"] * (name == "m10" and bool(self.port)), *self.at, "--name", name, "--dir", self.data(name), "--listen", f"{self.address[name]}:{self.port}"]
         url = f"http://{self.address[name]}"
         return ["etcd", *self.member_options(name), "--listen-client-urls", f"{url}:2379", "--advertise-client-urls", f"{url}:2379",
                 "--listen-peer-urls", f"{url}:2380", "--pre-vote", "--heartbeat-interval=50", "--election-timeout=500"]

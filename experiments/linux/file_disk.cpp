@@ -1,4 +1,5 @@
-// append.cpp's pattern on the real FileDisk. Build it as stream.cpp says, adding -lspdlog.
+// append.cpp's pattern on the FileDisk of 66fdb0d, which had both modes. Build it there as stream.cpp says, adding
+// -lspdlog.
 //
 //     ./file_disk DIR buffered|direct FILES BATCH_BYTES
 #include "linux/disk/file_disk.hpp"

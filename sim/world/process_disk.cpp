@@ -1,5 +1,7 @@
 #include "world/process_disk.hpp"
 
+#include <bit>
+
 #include "core/checksum.hpp"
 #include "world/world.hpp"
 
@@ -102,6 +104,14 @@ void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers b
       Write{path, name, name.file, offset, Buffer::join(bytes), checked(path, std::move(done))});
   process_.world().note(offset + checksum(write->bytes.view()));
   later([this, write] { copy_some(write); });
+}
+
+void ProcessDisk::write_uncached(const std::string& path, std::uint64_t offset, Buffers bytes, std::size_t slack,
+                                 Done done) {
+  const std::uint64_t end = offset + Buffer::total_size(bytes);
+  if (slack > 0 && drive_.visible(path).value_or("").size() <= end)
+    bytes.emplace_back(std::string(-end % std::bit_floor(slack), '\0'));
+  write(path, offset, std::move(bytes), std::move(done));
 }
 
 void ProcessDisk::copy_some(const WritePtr& write) {

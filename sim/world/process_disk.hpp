@@ -22,6 +22,8 @@ class ProcessDisk final : public Disk {
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   // Throws BrokenInvariant if this process was told that a write to the file failed.
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void write_uncached(const std::string& path, std::uint64_t offset, Buffers bytes, std::size_t slack,
+                      Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void link(const std::string& existing, const std::string& path, Done done) override;
   void remove(const std::string& path) override;

@@ -3,7 +3,7 @@
 
 #include "client/control_call.hpp"
 #include "cluster/paged_value.hpp"
-#include "log/reader.hpp"
+#include "log/range_reader.hpp"
 
 namespace tidelock {
 
@@ -29,7 +29,7 @@ class ReadClient {
   Rounds rounds_;
   bool follow_;
   bool end_known_ = false;
-  LogReader reader_;
+  RangeReader reader_;
   LogReader prober_;
   bool probing_ = false;
   int failed_probes_ = 0;

@@ -69,7 +69,10 @@ class Disk {
   // Creates the file if need be. On `ok`, the bytes and the file's name are durable. Until then a power cut may leave
   // any of the sectors as they were, and the file at any size between the old and the new.
   virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;
-  // The same, and it may take the room that is kept.
+  // The same, for bytes that will not be read soon. If they end the file, fewer than `slack` zeros may follow them.
+  virtual void write_uncached(const std::string& path, std::uint64_t offset, Buffers bytes, std::size_t slack,
+                              Done done) = 0;
+  // The same as write(), and it may take the room that is kept.
   virtual void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
     write(path, offset, std::move(bytes), std::move(done));
   }

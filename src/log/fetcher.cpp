@@ -18,6 +18,8 @@ void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done d
   done_ = std::move(done);
   next_held_ = kForever;
   std::erase_if(sources, [&](MachineId id) { return !access_.directory.machines[id].up; });
+  // The first is the head, or was, and is spared.
+  if (access_.prefers_another_holder && sources.size() > 2) std::swap(sources.back(), sources[sources.size() - 2]);
   // Asked from the back: this machine, then the one that answered last.
   for (const MachineId preferred : {source_.machine, access_.self}) {
     std::stable_partition(sources.begin(), sources.end(), [&](MachineId id) { return id != preferred; });

@@ -16,6 +16,7 @@ struct LogAccess {
   bool urgent = false;          // A live run waits for what it reads.
   // A client's note of how far each log is committed, by all that it has heard.
   std::map<LogId, Round>* told = nullptr;
+  bool prefers_another_holder = false;  // So that one client's readers do not all ask the same.
 
   void note_told(LogId log, Round end) const {
     if (told != nullptr) (*told)[log] = std::max((*told)[log], end);

@@ -19,6 +19,10 @@ ErasureCoder Gatherer::coder() const {
   return {access_.directory.run, log_, segment_.epoch, access_.directory.logs[log_].frame_bytes, segment_.code};
 }
 
+Round Gatherer::most_rounds(const LogLayout& layout, Code code) {
+  return RecordFormat(0, 0, 0, layout.frame_bytes).fit(code.is_mirror() ? kLogBatchBytes : kDecodedBytes);
+}
+
 void Gatherer::gather(Segment segment, Rounds rounds, Shard wanted, Done done) {
   TL_ASSERT(!done_);
   const LogLayout& layout = access_.directory.logs[log_];
@@ -26,7 +30,7 @@ void Gatherer::gather(Segment segment, Rounds rounds, Shard wanted, Done done) {
   const bool may_be_recent = layout.tail.state != TailState::idle && segment.rounds.end >= layout.tail.first;
   if (may_be_recent && !segment.code.is_mirror()) segment.holders.push_back({layout.tail.head(), kWhole});
   segment_ = std::move(segment);
-  rounds_ = rounds.within({0, rounds.first + std::max<Round>(1, kDecodedBytes / layout.frame_bytes)});
+  rounds_ = rounds.within({0, rounds.first + most_rounds(layout, segment_.code)});
   wanted_ = wanted;
   done_ = std::move(done);
   next_held_ = kForever;

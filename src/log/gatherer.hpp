@@ -16,6 +16,7 @@ class Gatherer {
 
   Gatherer(LogAccess access, LogId log) : access_(access), log_(log), direct_(access) {}
 
+  static Round most_rounds(const LogLayout& layout, Code code);  // That one call gives.
   // From the start of `rounds`, as many as one message can hold.
   void gather(Segment segment, Rounds rounds, Shard wanted, Done done);
 

@@ -21,10 +21,10 @@ class LogReader {
   void ask_end(std::function<void(std::optional<End>)> done);
   // Lets it read that far even while the log has no head.
   void note_committed(Round end);
-  // Whether much more than one batch is known to have been committed since that round.
-  bool is_behind(Round round) const {
-    return (committed_ - std::min(committed_, round)) * layout().frame_bytes > 8 * kLogBatchBytes;
-  }
+  Round committed() const { return committed_; }  // As far as it knows.
+  // Whether they are much more than one batch.
+  bool is_much(Rounds rounds) const { return rounds.count() > 8 * kLogBatchBytes / layout().frame_bytes; }
+  bool is_behind(Round round) const { return is_much({round, committed_}); }
 
   // Why `round` can never be read, or nothing.
   std::optional<std::string> obstacle(Round round) const;

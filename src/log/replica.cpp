@@ -196,8 +196,12 @@ void Replica::write_next() {
   const FileSpan span = files_.locate(file, rounds);
   writing_ = file.first;
   write_began_at_ = loop_.now();
-  disk_.write(span.path, span.offset, parts,
-              life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file, rounds, parts, result); }));
+  Disk::Done done = life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file, rounds, parts, result); });
+  if (place().shard == kWhole) return disk_.write(span.path, span.offset, parts, std::move(done));
+  // A shard's readers are served from the head's memory. Zeros after it look like a torn write, and start-up would have
+  // to read a full file that ended so.
+  const std::size_t slack = rounds.end < file.end ? format_.record_bytes() : 0;
+  disk_.write_uncached(span.path, span.offset, parts, slack, std::move(done));
 }
 
 void Replica::flag(Rounds file) {

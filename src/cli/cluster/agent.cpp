@@ -35,7 +35,6 @@ struct Options {
   Bandwidth bandwidth;
   std::uint64_t spare_bytes = 0;
   unsigned socket_threads = 0;
-  bool direct_io = false;
   bool coordinate_only = false;
   bool no_pinning = false;
   bool no_encrypt = false;
@@ -78,7 +77,7 @@ int serve(const Options& options) {
 
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
-  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered, options.spare_bytes);
+  FileDisk disk(loop, options.dir, options.spare_bytes);
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
@@ -162,7 +161,6 @@ Action define(CLI::App& app) {
   // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
   // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
   // cloud machines. See journal/frames/buffered-or-direct-writes.md.
-  app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   // Keeps the coordinator's work, 0.22 cores among 600 agents, apart from the frames; what that gains was not measured.
   // Off, since it takes a whole machine. Turn it on for one or two among hundreds. See
   // journal/clients/six-hundred-machines.md.

@@ -5,6 +5,7 @@
 #include "cli/common/span_options.hpp"
 #include "linux/cluster/cluster_reader.hpp"
 #include "linux/cluster/saved_observation.hpp"
+#include "linux/disk/file_io.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -18,6 +19,13 @@ struct Options {
 };
 
 void print(const Frames& frames) {
+  constexpr std::size_t kWorthNoCopyBytes = 1024;
+  if (frames.format.frame_bytes() >= kWorthNoCopyBytes) {
+    Buffers parts;
+    for (Round round = frames.first; round < frames.end(); ++round) parts.emplace_back(nullptr, frames.at(round));
+    if (!write_all(STDOUT_FILENO, parts)) or_fail(-1, "write");
+    return;
+  }
   static std::vector<std::byte> bytes;
   bytes.clear();
   for (Round round = frames.first; round < frames.end(); ++round)

@@ -11,7 +11,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kReaders = 4;
 constexpr std::size_t kWriters = 16;
-constexpr std::size_t kRecentBytes = 256 * kMiB;
 constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
@@ -22,13 +21,11 @@ constexpr Duration kFolderRetry = 20ms;
 
 }  // namespace
 
-FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode, std::uint64_t spare_bytes)
+FileDisk::FileDisk(Loop& loop, const fs::path& folder, std::uint64_t spare_bytes)
     : loop_(loop),
       folder_(folder),
-      mode_(mode),
       spare_bytes_(spare_bytes),
       reserve_(folder_, spare_bytes),
-      recent_(kRecentBytes),
       readers_(loop, "disk-read", kReaders),
       writers_(loop, "disk-write", kWriters),
       remover_(loop, "disk-remove", 1) {
@@ -96,7 +93,7 @@ void FileDisk::measure(std::vector<std::string> paths, std::function<void(std::v
 
 void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) {
   // Most reads are of bytes just written, and copying those takes less than waking a thread.
-  std::optional<Buffer> bytes = being_removed(path) ? Buffer() : recent_.read(path, offset, size);
+  std::optional<Buffer> bytes = being_removed(path) ? std::optional(Buffer()) : std::nullopt;
   if (!bytes && size <= kMaxInlineReadBytes) bytes = folder_.read_cached(path, offset, size);
   if (bytes) return loop_.post(life_.guard([done = std::move(done), bytes = std::move(*bytes)] { done(bytes); }));
   readers_.submit([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
@@ -115,6 +112,11 @@ void FileDisk::write(const std::string& path, std::uint64_t offset, Buffers byte
   enqueue(path, Kind::write, {offset, std::move(bytes)}, std::move(done));
 }
 
+void FileDisk::write_uncached(const std::string& path, std::uint64_t offset, Buffers bytes, std::size_t slack,
+                              Done done) {
+  enqueue(path, Kind::write, {offset, std::move(bytes), linking_.empty() ? slack : 0}, std::move(done));
+}
+
 void FileDisk::write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
   enqueue(path, Kind::write_in_kept_room, {offset, std::move(bytes)}, std::move(done));
 }
@@ -129,12 +131,22 @@ void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
 
 void FileDisk::link(const std::string& existing, const std::string& path, Done done) {
   if (waits_for_folder(path, [=, this] { link(existing, path, done); })) return;
-  writers_.submit([this, existing, path] { return folder_.link(existing, path); },
-                  [this, path, entry = linking_.insert(path), done = std::move(done)](DiskResult result) {
-                    linking_.erase(entry);
-                    stop_if_failed(result, path);
-                    done(result);
-                  });
+  const auto start = [=, this, entry = linking_.insert(path)](DiskResult) {
+    writers_.submit([=, this] { return folder_.link(existing, path); },
+                    [=, this](DiskResult result) {
+                      linking_.erase(entry);
+                      stop_if_failed(result, path);
+                      done(result);
+                    });
+  };
+  // A write that has seen only one name may add zeros, which must not land on what is written under the other.
+  if (const auto found = changes_.find(existing); found != changes_.end()) {
+    for (auto change = found->second.rbegin(); change != found->second.rend(); ++change) {
+      if (std::ranges::any_of(change->extents, &Folder::Extent::slack))
+        return void(change->callbacks.emplace_back(start));
+    }
+  }
+  start(DiskResult::ok);
 }
 
 void FileDisk::remove(const std::string& path) { enqueue(path, Kind::remove, {}, nullptr); }
@@ -207,7 +219,7 @@ void FileDisk::start_next(const std::string& path) {
         const auto write = [&] {
           if (!has_room(kind, extents)) return DiskResult::full;
           if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
-          return folder_.write(path, extents, mode_);
+          return folder_.write(path, extents);
         };
         const std::size_t size = Buffer::total_size(extents.front().bytes);
         if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write);
@@ -245,11 +257,6 @@ void FileDisk::finish(const std::string& path, DiskResult result) {
   for (const Folder::Extent& extent : change.extents)
     free_bytes_ -=
         std::min<std::uint64_t>(free_bytes_, result == DiskResult::ok ? Buffer::total_size(extent.bytes) : 0);
-  if (mode_ == WriteMode::direct && change.kind == Kind::write && result == DiskResult::ok) {
-    for (const Folder::Extent& extent : change.extents) recent_.add(path, extent);
-  } else {
-    recent_.forget(path);
-  }
   changes.empty() ? void(changes_.erase(path)) : start_next(path);
   auto report = life_.guard([result](const Done& done) { done(result); });  // One of them may destroy the disk.
   for (const Done& done : change.callbacks) report(done);

@@ -7,7 +7,6 @@
 #include <unordered_map>
 
 #include "linux/disk/folder.hpp"
-#include "linux/disk/recent_writes.hpp"
 #include "linux/disk/removal_pace.hpp"
 #include "linux/disk/reserve.hpp"
 #include "linux/os/worker_pool.hpp"
@@ -17,8 +16,7 @@ namespace tidelock {
 class FileDisk final : public Disk {
  public:
   // Creates the folder if need be, and locks it. It counts as full while only `spare_bytes` are free. Throws Failure.
-  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered,
-           std::uint64_t spare_bytes = 0);
+  FileDisk(Loop& loop, const std::filesystem::path& folder, std::uint64_t spare_bytes = 0);
 
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
@@ -29,6 +27,8 @@ class FileDisk final : public Disk {
                    std::function<void(Buffer)> done) override;
   void evict(const std::string& path, std::uint64_t size) override;
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void write_uncached(const std::string& path, std::uint64_t offset, Buffers bytes, std::size_t slack,
+                      Done done) override;
   void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void write_leaving_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
@@ -60,11 +60,9 @@ class FileDisk final : public Disk {
 
   Loop& loop_;
   Folder folder_;
-  WriteMode mode_;
   std::uint64_t spare_bytes_;
   Reserve reserve_;
-  Time grant_at_{};      // Never, while a worker is at it.
-  RecentWrites recent_;  // Empty unless writes are direct.
+  Time grant_at_{};  // Never, while a worker is at it.
   std::unordered_map<std::string, Changes> changes_;
   std::multiset<std::string> linking_;              // The new names.
   std::map<std::string, std::vector<Task>> going_;  // The folders that are being removed, with what waits for that.

@@ -5,25 +5,21 @@
 
 #include <climits>
 
-#include "core/types.hpp"
-
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kBlockBytes = 4 * kKiB;
-constexpr std::size_t kMinDirectBytes = 256 * kKiB;  // Below this, the extra trip to the disk costs more than it saves.
-constexpr std::size_t kMaxBounceBytes = 4 * kMiB;
-
-// Direct I/O wants aligned memory too, which takes a copy.
-bool write_blocks(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
-  const std::size_t size = Buffer::total_size(bytes);
-  const std::unique_ptr<std::byte[]> memory(new std::byte[std::min(size, kMaxBounceBytes) + kBlockBytes]);
-  std::byte* const bounce = memory.get() + -reinterpret_cast<std::uintptr_t>(memory.get()) % kBlockBytes;
-  for (std::size_t done = 0; done < size; done += kMaxBounceBytes) {
-    std::byte* end = bounce;
-    for (const Buffer& part : Buffer::slice_of(bytes, done, kMaxBounceBytes))
-      end = std::copy_n(part.data(), part.size(), end);
-    if (!write_all(file, offset + done, {Buffer(nullptr, {bounce, end})})) return false;
+bool write_in_parts(const Buffers& bytes, auto write_some) {
+  std::vector<iovec> parts;
+  for (const Buffer& part : bytes) {
+    if (!part.empty()) parts.push_back({const_cast<std::byte*>(part.data()), part.size()});
+  }
+  for (std::span rest(parts); !rest.empty();) {
+    const int count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
+    const ssize_t written = write_some(rest.data(), count);
+    if (written < 0) return false;
+    std::size_t left = written;
+    for (; !rest.empty() && left >= rest[0].iov_len; rest = rest.subspan(1)) left -= rest[0].iov_len;
+    if (left > 0) rest[0] = {static_cast<char*>(rest[0].iov_base) + left, rest[0].iov_len - left};
   }
   return true;
 }
@@ -51,32 +47,16 @@ Buffer read_if_possible(const std::filesystem::path& path, std::uint64_t offset,
 }
 
 bool write_all(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
-  std::vector<iovec> parts;
-  for (const Buffer& part : bytes) {
-    if (!part.empty()) parts.push_back({const_cast<std::byte*>(part.data()), part.size()});
-  }
-  for (std::span rest(parts); !rest.empty();) {
-    const int count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
-    const ssize_t written = pwritev(file.get(), rest.data(), count, static_cast<off_t>(offset));
-    if (written < 0) return false;
+  return write_in_parts(bytes, [&](const iovec* parts, int count) {
+    const ssize_t written = pwritev(file.get(), parts, count, static_cast<off_t>(offset));
     offset += written;
-    std::size_t left = written;
-    for (; !rest.empty() && left >= rest[0].iov_len; rest = rest.subspan(1)) left -= rest[0].iov_len;
-    if (left > 0) rest[0] = {static_cast<char*>(rest[0].iov_base) + left, rest[0].iov_len - left};
-  }
-  return true;
+    return written;
+  });
 }
 
-bool write_direct(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
-  const std::size_t size = Buffer::total_size(bytes);
-  if (size < kMinDirectBytes) return write_all(file, offset, bytes);
-  const std::size_t first = -offset % kBlockBytes;
-  const std::size_t last = size - (offset + size) % kBlockBytes;
-  if (!write_all(file, offset, Buffer::slice_of(bytes, 0, first))) return false;
-  fcntl(file.get(), F_SETFL, O_DIRECT);
-  const bool written = write_blocks(file, offset + first, Buffer::slice_of(bytes, first, last - first));
-  fcntl(file.get(), F_SETFL, 0);
-  return written && write_all(file, offset + last, Buffer::slice_of(bytes, last));
+bool write_all(int stream, const Buffers& bytes) {
+  return write_in_parts(
+      bytes, [&](const iovec* parts, int count) { return TEMP_FAILURE_RETRY(writev(stream, parts, count)); });
 }
 
 }  // namespace tidelock

@@ -13,8 +13,6 @@ Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int fl
 // Gives fewer bytes if the file is shorter, missing or unreadable: for where another copy may do instead.
 Buffer read_if_possible(const std::filesystem::path& path, std::uint64_t offset = 0, std::size_t size = SIZE_MAX);
 bool write_all(const Fd& file, std::uint64_t offset, const Buffers& bytes);
-// Whole blocks go around the page cache, if there are many and the file system allows it. The ragged ends go through
-// it, so nothing is padded or read back. A sync is needed all the same.
-bool write_direct(const Fd& file, std::uint64_t offset, const Buffers& bytes);
+bool write_all(int stream, const Buffers& bytes);
 
 }  // namespace tidelock

@@ -150,12 +150,14 @@ std::optional<Buffer> Folder::read_cached(const std::string& name, std::uint64_t
   return bytes;
 }
 
-DiskResult Folder::write(const std::string& name, std::span<const Extent> extents, WriteMode mode) {
-  const Fd file = create(name, 0);
+DiskResult Folder::write(const std::string& name, std::span<const Extent> extents) {
+  const Fd file = create(name, std::ranges::any_of(extents, &Extent::slack) ? O_RDWR : O_WRONLY);
   if (!file) return write_error(name);
   const std::uint64_t old_size = size_of(file);
   const bool written = std::ranges::all_of(extents, [&](const Extent& extent) {
-    return (mode == WriteMode::direct ? write_direct : write_all)(file, extent.offset, extent.bytes);
+    using enum DirectAppender::Result;
+    const auto direct = appender_.append(name, file, extent.offset, extent.bytes, extent.slack);
+    return direct == unfit ? write_all(file, extent.offset, extent.bytes) : direct != error;
   });
   DiskResult result = written ? DiskResult::ok : write_error(name);
   // Also when full: a sync that fails later, unseen, would leave these bytes looking durable.
@@ -170,7 +172,7 @@ DiskResult Folder::write(const std::string& name, std::span<const Extent> extent
 DiskResult Folder::replace(const std::string& name, const Buffers& bytes, mode_t mode) {
   const std::string draft = name + std::string(kDraftSuffix);
   const auto abandon = [&](DiskResult result) { return remove(draft), result; };
-  const Fd file = create(draft, O_TRUNC, mode);
+  const Fd file = create(draft, O_WRONLY | O_TRUNC, mode);
   if (!file || !write_all(file, 0, bytes)) return abandon(write_error(name));
   if (fdatasync(file.get()) < 0) return abandon(sync_error(name));
   if (renameat(fd_.get(), draft.c_str(), fd_.get(), name.c_str()) < 0) return abandon(write_error(name));
@@ -231,7 +233,7 @@ Fd Folder::open_patiently(const std::string& name, int flags, mode_t mode) const
 }
 
 Fd Folder::create(const std::string& name, int flags, mode_t mode) const {
-  flags |= O_WRONLY | O_CREAT;
+  flags |= O_CREAT;
   if (Fd file = open_patiently(name, flags, mode); file || errno != ENOENT) return file;
   return make_folders_for(name) ? open_patiently(name, flags, mode) : Fd();
 }
@@ -258,6 +260,7 @@ bool Folder::sync_name(const fs::path& name) {
 }
 
 void Folder::forget_name(const std::string& name) {
+  appender_.forget(name);
   const std::lock_guard lock(mutex_);
   durable_names_.erase(name);
 }

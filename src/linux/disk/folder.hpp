@@ -8,12 +8,10 @@
 #include <unordered_set>
 
 #include "core/disk.hpp"
+#include "linux/disk/direct_appender.hpp"
 #include "linux/os/fd.hpp"
 
 namespace tidelock {
-
-// Which is faster depends on the machine: see journal/frames/buffered-or-direct-writes.md.
-enum class WriteMode { buffered, direct };
 
 // Each operation opens its file anew. That costs microseconds, holds no descriptors, and gives every write its own
 // report of a failed sync. The caller keeps two changes to one path from running at once.
@@ -22,6 +20,7 @@ class Folder {
   struct Extent {
     std::uint64_t offset = 0;
     Buffers bytes;
+    std::size_t slack = 0;  // See Disk::write_uncached().
   };
   // Marks what replace() has not finished.
   static constexpr std::string_view kDraftSuffix = ".replacing";
@@ -38,7 +37,7 @@ class Folder {
   Buffer read(const std::string& name, std::uint64_t offset, std::size_t size) const;
   Buffer read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const;
   bool evict(const std::string& name, std::uint64_t size) const;
-  DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
+  DiskResult write(const std::string& name, std::span<const Extent> extents);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
   DiskResult link(const std::string& existing, const std::string& name);
   void remove(const std::string& name);
@@ -63,6 +62,7 @@ class Folder {
   std::filesystem::path path_;
   Fd fd_;
   std::shared_ptr<void> lock_;
+  DirectAppender appender_;
   std::mutex mutex_;
   std::unordered_set<std::string> durable_names_;  // Only a cache: forgetting one costs a sync.
 };

@@ -12,9 +12,15 @@ namespace {
 
 using testing::HasSubstr;
 
-struct RealDisk : testing::TestWithParam<WriteMode> {
+constexpr std::size_t kSlack = 596;
+
+struct RealDisk : testing::Test {
   DiskResult write(const std::string& path, std::uint64_t offset, const Buffers& bytes) {
     return await<DiskResult>(loop, [&](auto done) { disk->write(path, offset, bytes, done); });
+  }
+  DiskResult write_uncached(const std::string& path, std::uint64_t offset, const Buffers& bytes,
+                            std::size_t slack = kSlack) {
+    return await<DiskResult>(loop, [&](auto done) { disk->write_uncached(path, offset, bytes, slack, done); });
   }
   Buffer read(const std::string& path, std::uint64_t offset = 0, std::size_t size = SIZE_MAX) {
     return await<Buffer>(loop, [&](auto done) { disk->read(path, offset, size, done); });
@@ -27,21 +33,20 @@ struct RealDisk : testing::TestWithParam<WriteMode> {
 
   ScratchFolder folder;
   EventLoop loop;
-  std::optional<FileDisk> disk{std::in_place, loop, folder.path, GetParam()};
+  std::optional<FileDisk> disk{std::in_place, loop, folder.path};
 };
-INSTANTIATE_TEST_SUITE_P(Mode, RealDisk, testing::Values(WriteMode::buffered, WriteMode::direct));
 
-TEST_P(RealDisk, AWriteIntoAFolderThatIsBeingRemovedWaitsForThat) {
+TEST_F(RealDisk, AWriteIntoAFolderThatIsBeingRemovedWaitsForThat) {
   ASSERT_EQ(write("run/logs/old", 0, {patterned(16 * kMiB)}), DiskResult::ok);
   disk->pace_removals(4 * kMiB);
   disk->remove_folder("run");
   ASSERT_EQ(write("run/logs/new", 0, {patterned(10)}), DiskResult::ok);
   while (std::filesystem::exists(folder.path / "run/logs/old")) std::this_thread::sleep_for(1ms);
-  disk.emplace(loop, folder.path, GetParam());  // Which waits for the removal.
+  disk.emplace(loop, folder.path);  // Which waits for the removal.
   EXPECT_EQ(listing("run/logs"), "new=10 ");
 }
 
-TEST_P(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
+TEST_F(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   const Buffer bytes = patterned(3'000'003);
   Buffers parts;  // More than one system call takes.
   for (std::size_t at = 3; at < bytes.size(); at += 1000) parts.push_back(bytes.slice(at, 1000));
@@ -54,7 +59,7 @@ TEST_P(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   EXPECT_GT(disk->free_bytes(), 0U);
 }
 
-TEST_P(RealDisk, OneWriteThatHangsIsNoticedThoughOthersFinish) {
+TEST_F(RealDisk, OneWriteThatHangsIsNoticedThoughOthersFinish) {
   ASSERT_EQ(mkfifo((folder.path / "pipe").c_str(), 0600), 0);  // Opening it blocks until it has a reader.
   disk->write("pipe", 0, {patterned(10)}, nullptr);
   EXPECT_TRUE(run_until(loop, [&] { return disk->longest_wait() > 50ms; }));
@@ -66,7 +71,7 @@ TEST_P(RealDisk, OneWriteThatHangsIsNoticedThoughOthersFinish) {
   EXPECT_EQ(disk->longest_wait(), 0s);
 }
 
-TEST_P(RealDisk, RandomWritesAndReadsAgreeWithAStringInMemory) {
+TEST_F(RealDisk, RandomWritesAndReadsAgreeWithAStringInMemory) {
   std::mt19937 random(1);
   std::string model;
   for (int step = 0; step < 60; ++step) {
@@ -83,7 +88,40 @@ TEST_P(RealDisk, RandomWritesAndReadsAgreeWithAStringInMemory) {
   EXPECT_TRUE(content_of(folder.path / "f") == model);
 }
 
-TEST_P(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
+TEST_F(RealDisk, UncachedWritesAmongOthersChangeNoByteAndAddOnlyTheirSlack) {
+  std::mt19937 random(2);
+  std::string model;
+  for (int step = 0; step < 120; ++step) {
+    const std::size_t offset = step % 5 == 4 ? random() % model.size() : model.size();
+    const Buffer bytes = patterned(1 + random() % (step % 4 == 0 ? 200'000 : 5000), step);
+    model.replace(offset, bytes.size(), bytes.text());
+    const Buffers parts{bytes.slice(0, bytes.size() / 3), bytes.slice(bytes.size() / 3)};
+    ASSERT_EQ(write_uncached("f", offset, parts, random() % 4 == 0 ? 0 : kSlack), DiskResult::ok);
+    const Buffer found = read("f");
+    ASSERT_LT(found.size() - model.size(), kSlack) << step;
+    ASSERT_TRUE(found.text() == model + std::string(found.size() - model.size(), '\0')) << step;
+  }
+  ASSERT_EQ(write_uncached("f", model.size(), {patterned(kSlack)}, 0), DiskResult::ok);
+  EXPECT_EQ(read("f").size(), model.size() + kSlack);
+}
+
+TEST_F(RealDisk, AnUncachedWriteDoesNotHideThatItsFileWasDeleted) {
+  ASSERT_EQ(write_uncached("f", 0, {patterned(1000)}), DiskResult::ok);
+  std::filesystem::remove(folder.path / "f");
+  ASSERT_EQ(write_uncached("f", 1000, {patterned(1000)}), DiskResult::ok);
+  EXPECT_EQ(read("f", 0, 1000).text(), std::string(1000, '\0'));
+}
+
+TEST_F(RealDisk, AFileGetsASecondNameOnlyOnceNoZerosAreOnTheirWay) {
+  int written = 0;
+  disk->write_uncached("f", 0, {patterned(4 * kMiB + 1)}, kSlack, [&](DiskResult) { ++written; });
+  ASSERT_EQ(await<DiskResult>(loop, [&](auto done) { disk->link("f", "g", done); }), DiskResult::ok);
+  EXPECT_EQ(written, 1);
+  ASSERT_EQ(write_uncached("f", 4 * kMiB + 1, {patterned(1000)}), DiskResult::ok);
+  EXPECT_EQ(read("g").size(), 4 * kMiB + 1001);
+}
+
+TEST_F(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
   int reported = 0;
   for (std::size_t offset = 0; offset < 1000; offset += 100) {
     for (int file = 0; file < 40; ++file) {
@@ -95,7 +133,7 @@ TEST_P(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
   for (int file = 0; file < 40; ++file) EXPECT_EQ(read("logs/" + std::to_string(file)), patterned(1000, file));
 }
 
-TEST_P(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
+TEST_F(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
   ASSERT_EQ(write("f", 0, {patterned(50)}), DiskResult::ok);
   disk->write("f", 50, {patterned(50)}, [](DiskResult) {});
   disk->remove("f");
@@ -106,7 +144,7 @@ TEST_P(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
   EXPECT_TRUE(read("f", 50, 10).empty());
 }
 
-TEST_P(RealDisk, EvictedBytesCanStillBeRead) {
+TEST_F(RealDisk, EvictedBytesCanStillBeRead) {
   ASSERT_EQ(write("f", 0, {patterned(kMiB)}), DiskResult::ok);
   disk->evict("f", kMiB);
   disk->evict("missing", kMiB);
@@ -114,7 +152,7 @@ TEST_P(RealDisk, EvictedBytesCanStillBeRead) {
   EXPECT_TRUE(read("f", 0, kMiB) == patterned(kMiB));
 }
 
-TEST_P(RealDisk, RemovingALargeFileSparesItsOtherNamesAndItsSuccessor) {
+TEST_F(RealDisk, RemovingALargeFileSparesItsOtherNamesAndItsSuccessor) {
   const Buffer large = patterned(9 * kMiB);
   for (const char* name : {"linked", "alone"}) ASSERT_EQ(write(name, 0, {large}), DiskResult::ok);
   std::filesystem::create_hard_link(folder.path / "linked", folder.path / "backup");
@@ -126,44 +164,48 @@ TEST_P(RealDisk, RemovingALargeFileSparesItsOtherNamesAndItsSuccessor) {
   EXPECT_TRUE(read("backup") == large);
 }
 
-TEST_P(RealDisk, ReplaceLeavesOnlyTheNewContent) {
+TEST_F(RealDisk, ReplaceLeavesOnlyTheNewContent) {
   ASSERT_EQ(write("d/f", 0, {patterned(50)}), DiskResult::ok);
   ASSERT_EQ(await<DiskResult>(loop, [&](auto done) { disk->replace("d/f", {patterned(4, 9)}, done); }), DiskResult::ok);
   EXPECT_EQ(read("d/f"), patterned(4, 9));
   EXPECT_EQ(read("d/f", 0, 4), patterned(4, 9));
 }
 
-TEST_P(RealDisk, AListIsSortedAndLeavesOutFoldersAndUnfinishedReplacements) {
+TEST_F(RealDisk, AListIsSortedAndLeavesOutFoldersAndUnfinishedReplacements) {
   for (const char* name : {"d/b", "d/a", "d/sub/c", "d/a.replacing"}) folder.put(name, "xy");
   EXPECT_EQ(listing("d"), "a=2 b=2 ");
   EXPECT_EQ(listing("none"), "");
   EXPECT_FALSE(exists(folder.path / "d/a.replacing"));
 }
 
-TEST_P(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
+TEST_F(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   const rlimit small{kMiB, limit.rlim_max};
   setrlimit(RLIMIT_FSIZE, &small);
   const DiskResult first = write("f", 0, {patterned(2 * kMiB)});
+  const DiskResult uncached = write_uncached("g", 0, {patterned(2 * kMiB)});
   setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_EQ(uncached, DiskResult::full);
+  EXPECT_EQ(write_uncached("g", 0, {patterned(2 * kMiB)}), DiskResult::ok);
+  EXPECT_TRUE(read("g") == patterned(2 * kMiB));
   EXPECT_EQ(first, DiskResult::full);
   EXPECT_EQ(write("f", 0, {patterned(2 * kMiB)}), DiskResult::ok);
   EXPECT_TRUE(read("f") == patterned(2 * kMiB));
 }
 
-TEST_P(RealDisk, AFailedSyncEndsTheLoop) {
+TEST_F(RealDisk, AFailedSyncEndsTheLoop) {
   std::filesystem::create_symlink("/dev/null", folder.path / "f");  // It takes writes, and refuses to sync.
   EXPECT_THAT(error_of<Failure>([&] { write("f", 0, {patterned(10)}); }), HasSubstr("cannot write or sync f"));
 }
 
-TEST_P(RealDisk, AFailedSyncOfAReplacementEndsTheLoopThoughNobodyWaitsForIt) {
+TEST_F(RealDisk, AFailedSyncOfAReplacementEndsTheLoopThoughNobodyWaitsForIt) {
   std::filesystem::create_symlink("/dev/null", folder.path / ("f" + std::string(Folder::kDraftSuffix)));
   disk->replace("f", {patterned(10)}, nullptr);
   EXPECT_THAT(error_of<Failure>([&] { write("f", 0, {patterned(10)}); }), HasSubstr("cannot write or sync f"));
 }
 
-TEST_P(RealDisk, AFolderServesOneAgentAndItsChildrenDoNotKeepTheLock) {
+TEST_F(RealDisk, AFolderServesOneAgentAndItsChildrenDoNotKeepTheLock) {
   EXPECT_THAT(error_of<Failure>([&] { FileDisk(loop, folder.path); }), HasSubstr("in use by another agent"));
   const Process child(loop, {.argv = {"sleep", "600"}}, {});
   disk.reset();

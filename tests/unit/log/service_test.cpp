@@ -3,7 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "core/run_router.hpp"
+#include "log/range_reader.hpp"
 #include "log/writer.hpp"
 #include "world/world.hpp"
 
@@ -120,6 +123,73 @@ TEST_F(LogServices, ATailIsCopiedThoughItsEpochIsAlsoListedAsAbandoned) {
   tell({0, 1, 2});
   world.run_for(5s);
   EXPECT_EQ(services[2]->holdings().at(0).copy_of(log.tail.epoch, kWhole)->end(), kBatch);
+}
+
+// Two segments, each of several batches.
+struct LongLog : LogServices {
+  static constexpr Round kPush = 50'000;
+  static constexpr Round kRounds = 14 * kPush;
+
+  void SetUp() override {
+    for (Round first = 0; first < kRounds; first += kPush) {
+      std::vector<Round> words(2 * kPush);
+      std::iota(words.begin(), words.end(), 2 * first);
+      writer->push(Buffer::copy_of(std::as_bytes(std::span(words))));
+      ASSERT_TRUE(world.run_until([&] { return writer->settled(); }, world.now() + 20s));
+      if (writer->acked() != kRounds / 2) continue;
+      fail_over_to(1, 2);
+      tell({0, 1, 2});
+      writers_view = latest;
+    }
+    reader.note_committed(kRounds);
+  }
+
+  // False if it is given no frames.
+  bool read_on(Round end = kRounds) {
+    std::optional<Frames> frames;
+    reader.read({next, end}, [&](const Frames& given) { frames = given; });
+    EXPECT_TRUE(world.run_until([&] { return frames.has_value(); }, world.now() + 60s));
+    const Frames given = frames.value();
+    EXPECT_LE(given.end(), end);
+    for (; next < given.end(); ++next) {
+      const std::array<Round, 2> words{2 * next, 2 * next + 1};
+      if (!std::ranges::equal(given.at(next), std::as_bytes(std::span(words)))) return ADD_FAILURE() << next, false;
+    }
+    return !given.records.empty();
+  }
+
+  RangeReader& reader = client.emplace<RangeReader>(LogAccess{client.loop(), client.network(), writers_view}, 0);
+  Round next = 0;
+};
+
+TEST_F(LongLog, IsReadAheadAndInOrderThoughAHolderFails) {
+  ASSERT_TRUE(read_on());
+  world.run_for(1s);
+  const Time began = world.now();
+  ASSERT_TRUE(read_on(next + 5) && read_on() && read_on() && read_on());
+  EXPECT_LT(world.now() - began, 1ms);
+  agents[1]->computer().cut_power();
+  while (next < kRounds) ASSERT_TRUE(read_on());
+}
+
+TEST_F(LongLog, IsReadUpToALostRoundAndOnOnceThatIsBack) {
+  constexpr Round kLost = 100'000;
+  writers_view.logs[0].lost.add({kLost, kLost + 1});
+  while (next < kLost) ASSERT_TRUE(read_on());
+  EXPECT_FALSE(read_on());
+  EXPECT_EQ(next, kLost);
+  writers_view.logs[0].lost = {};
+  while (next < kRounds) ASSERT_TRUE(read_on());
+}
+
+TEST_F(LongLog, IsReadUpToTheEndOfAPin) {
+  constexpr Rounds kPinned{0, 60'000};
+  RoundSet held;
+  held.add(kPinned);
+  writers_view.logs[0].trim(300'000, held);
+  while (next < kPinned.end) ASSERT_TRUE(read_on());
+  EXPECT_FALSE(read_on());
+  EXPECT_EQ(next, kPinned.end);
 }
 
 }  // namespace
