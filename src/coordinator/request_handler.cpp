@@ -113,7 +113,16 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     Plan heard = doomed;
     const bool all_heard = note_unsealed_ends(heard, RunReports(state_.detector, map, plan.run));
     if (!all_heard && !plan.under_way() && age() < kForkPatience) return {};
+    // A pin that a fork has only inherited stays with its run.
+    if (const Plan* origin = map.find(plan.forked_from)) {
+      std::erase_if(doomed.pins, [&](const auto& pin) {
+        const auto twin = origin->pins.find(pin.first);
+        return twin != origin->pins.end() && twin->second.made == pin.second.made &&
+               origin->seen.includes(pin.second.made);
+      });
+    }
     Outcome outcome = refused_if(remove(doomed, next, loop_.unix_time()));
+    if (outcome.kind != Result::pending) doomed.pins = heard.pins;
     if (outcome.kind == Result::pending) doomed.erased.ends = heard.tombstone(0).erased.ends;
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
     return outcome;

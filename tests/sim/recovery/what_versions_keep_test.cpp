@@ -121,6 +121,28 @@ TEST_P(OrdersOfAFork, ShortenItOnlyOnceTheInputIsKnownToBeTheSame) {
 }
 INSTANTIATE_TEST_SUITE_P(Voices, OrdersOfAFork, testing::Values('a', 'b'));
 
+TEST_F(Wings, AForkIsKeptFromDeletionByAPinOfItsOwnButNotByOneThatItInherited) {
+  begin(6);
+  resume();
+  pin({100, 200});
+  snapshot = world.etcd().snapshot();
+  leave_on(east);
+  feed_slowly({kCommon, 500}, 'a');
+  ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = id_of("pair"), .name = "own", .span = {400, 450}}, 10s));
+  turn_to_the_west();
+  set_standing(east, Standing::forgotten);
+  feed_slowly({kCommon, 700}, 'b');
+  meet();
+  ASSERT_EQ(names().size(), 2);
+  const std::string fork = names().back();
+  EXPECT_ANY_THROW(order(Verb::remove, fork));
+  EXPECT_EQ(status_of(fork).pins.size(), 2);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::unpin, .run = id_of(fork), .name = "own"}, 10s));
+  order(Verb::remove, fork);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_EQ(status_of("pair").pins.size(), 2);
+}
+
 // The parameter says whether etcd is emptied before the wings meet.
 struct ADeletion : Wings, testing::WithParamInterface<bool> {
   void delete_in_the_east() {
