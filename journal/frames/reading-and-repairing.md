@@ -16,7 +16,7 @@ Nanoseconds for a frame of 4 KB, in batches of 256, on a Zen 5: the middle of th
 | joining them | 227 | 206 |
 | making one lost shard from them | 1,107 | 109 |
 
-**Reading.** A client that is more than 8 MiB behind keeps four pieces on their way (`log/range_reader`). Each has a reader and connections of its own, so failures are handled as before, and the wire is unchanged. Large frames are printed without a copy.
+**Reading.** A client that is more than 8 MiB behind keeps four pieces on their way (`log/range_reader`). Each has a reader and connections of its own, so failures are handled as before, and the wire is unchanged. A pump does the same while its feed comes from shards, as after a failure. Large frames are printed without a copy.
 Seconds for 0.82 GB, with ten machines and the client on five busy cores:
 
 | | an output | a coded feed |
@@ -30,4 +30,4 @@ Seconds for 0.82 GB, with ten machines and the client on five busy cores:
 We guessed that a coded feed would gain from pieces that fit the cache. But pieces of 1, 2 and 4 MiB took 0.86, 0.65 and 0.58 s, and then 1.03, 0.68 and 0.57: messages cost more than misses. The client's one thread is now the limit, at 0.5 s a GB.
 
 **What was missed.** The aim was three times the speed for all of these. With the faster cipher, repair went from 18 core-seconds a GB to between 10 and 14, in `bench/afterwards.py`. What is left is reading and sending seven bytes for each one made, which only another code would change.
-An audit of a correlator of four inputs went from 7.4 to 6.0 core-seconds a GB. It is bound by the processors, and under two fifths of that is spent on the logs, so its pumps still have one request each.
+An audit of a correlator of four inputs went from 7.4 to 6.0 core-seconds a GB. It is bound by the processors, and under two fifths of that is spent on the logs.

@@ -80,6 +80,7 @@ void Gatherer::ask_another() {
 
 void Gatherer::finish(const Frames& frames) {
   hedge_.renew();
+  has_decoded_ = !shards_.empty();
   unasked_.clear();
   for (const auto& [shard, given] : std::exchange(shards_, {})) slow_.erase(shard);
   for (const auto& [shard, fetcher] : fetchers_) {

@@ -19,6 +19,7 @@ class Gatherer {
   static Round most_rounds(const LogLayout& layout, Code code);  // That one call gives.
   // From the start of `rounds`, as many as one message can hold.
   void gather(Segment segment, Rounds rounds, Shard wanted, Done done);
+  bool has_decoded() const { return has_decoded_; }  // In the last call.
 
  private:
   Fetch request(Shard shard) const { return {access_.directory.run, log_, segment_.epoch, rounds_, false, shard}; }
@@ -35,6 +36,7 @@ class Gatherer {
   Shard wanted_ = kWhole;
   Done done_;
   Round next_held_ = kForever;
+  bool has_decoded_ = false;
   Fetcher direct_;
   std::map<Shard, Fetcher> fetchers_;  // They keep their connections from one call to the next.
   std::vector<Shard> unasked_;         // The best last.

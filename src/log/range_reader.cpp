@@ -9,15 +9,34 @@ void RangeReader::read(Rounds wanted, std::function<void(Frames)> done) {
   TL_ASSERT(!busy() && (pieces_.empty() || wanted.first == wanted_.first));
   wanted_ = wanted;
   start_pieces();
-  if (pieces_.empty()) return reader_.read(wanted, std::move(done));
   done_ = std::move(done);
+  if (pieces_.empty()) return read_plainly();
   access_.loop.post(life_.guard([this] { hand_over(); }));
+}
+
+void RangeReader::read_plainly() {
+  if (!is_decoding_) idle_.clear();
+  reader_.read(wanted_, [this](const Frames& frames) {
+    is_decoding_ = reader_.has_decoded();
+    std::exchange(done_, nullptr)(frames);
+  });
+}
+
+// A machine does this only for shards, since a head lets go of what is before the furthest round that one has asked
+// for. And one that reads many feeds has enough on its way already.
+std::size_t RangeReader::most_pieces() const {
+  if (access_.self == kNoMachine) return kMostPieces;
+  if (!is_decoding_) return 0;
+  const Directory& directory = access_.directory;
+  const std::size_t feeds = std::ranges::count_if(directory.logs, &LogLayout::is_feed);
+  const std::size_t share = kMostPieces * directory.machines.size() / std::max<std::size_t>(1, feeds);
+  return share < 2 ? 0 : std::min(share, kMostPieces);
 }
 
 void RangeReader::start_pieces() {
   const LogLayout& layout = access_.directory.logs[log_];
   reader_.note_committed(layout.tail.first);
-  while (pieces_.size() < kMostPieces) {
+  for (const std::size_t most = most_pieces(); pieces_.size() < most;) {
     const Round first = pieces_.empty() ? wanted_.first : pieces_.back().unread.end;
     const Rounds ahead{first, std::min(wanted_.end, reader_.committed())};
     if (ahead.empty() || reader_.obstacle(first) || (pieces_.empty() && !reader_.is_much(ahead))) return;
@@ -37,6 +56,7 @@ void RangeReader::start_pieces() {
 void RangeReader::fetch(Piece& piece) {
   piece.reader.read(piece.unread, [this, &piece](const Frames& frames) {
     if (!frames.records.empty()) {
+      is_decoding_ = piece.reader.has_decoded();
       piece.unread.first = piece.frames.emplace_back(frames).end();
       if (!piece.unread.empty()) fetch(piece);
     }
@@ -45,12 +65,12 @@ void RangeReader::fetch(Piece& piece) {
 }
 
 void RangeReader::hand_over() {
-  if (!done_) return;
+  if (!done_ || pieces_.empty()) return;
   Piece& piece = pieces_.front();
   if (piece.frames.empty()) {
     if (piece.reader.busy()) return;
     pieces_.clear();  // It has met an obstacle, which may have gone since.
-    return reader_.read(wanted_, std::exchange(done_, nullptr));
+    return read_plainly();
   }
   Frames& front = piece.frames.front();
   const Frames frames{front.first, front.format, front.format.slice(front.records, 0, wanted_.count())};

@@ -40,6 +40,7 @@ void LogReader::attempt() {
   note_committed(layout().tail.first);
   const Segment segment = layout().segment_of(wanted_.first);
   const bool follow = wanted_.first >= committed_;
+  has_followed_ = follow;
   if (segment.holders.empty()) return access_.loop.after(kRetry, life_.guard([this] { attempt(); }));  // It is idle.
   const Round end = follow ? kForever : std::min(committed_, segment.rounds.end);
   // A head may still have lost rounds in memory. Whether a reader stops at them must not depend on that.

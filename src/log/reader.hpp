@@ -21,7 +21,8 @@ class LogReader {
   void ask_end(std::function<void(std::optional<End>)> done);
   // Lets it read that far even while the log has no head.
   void note_committed(Round end);
-  Round committed() const { return committed_; }  // As far as it knows.
+  Round committed() const { return committed_; }                                  // As far as it knows.
+  bool has_decoded() const { return !has_followed_ && gatherer_.has_decoded(); }  // The last frames.
   // Whether they are much more than one batch.
   bool is_much(Rounds rounds) const { return rounds.count() > 8 * kLogBatchBytes / layout().frame_bytes; }
   bool is_behind(Round round) const { return is_much({round, committed_}); }
@@ -38,6 +39,7 @@ class LogReader {
   Fetcher fetcher_;  // For what only the head can say.
   Gatherer gatherer_;
   Round committed_ = 0;
+  bool has_followed_ = false;
   Rounds wanted_;
   std::function<void(Frames)> done_;
   Lifetime life_;

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "link/ring.hpp"
-#include "log/reader.hpp"
+#include "log/range_reader.hpp"
 #include "log/writer.hpp"
 
 namespace tidelock {
@@ -23,7 +23,7 @@ class ReadAhead {
 
  private:
   Loop& loop_;
-  LogReader reader_;
+  RangeReader reader_;
   Rounds unread_;
   Round next_;
   std::deque<Frames> fetched_;
