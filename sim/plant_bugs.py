@@ -45,8 +45,7 @@ BUGS = {
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (
-        "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
-        "inverse.begin(), inverse.begin() + k"),
+        "log/erasure_coder.cpp", "matrix_[(shard - 1) * k + i]", "matrix_[i]"),
     "count what one returning disk has as saved": (
         "coordinator/logs/catch_up.cpp", "coverage.with_copies(2)", "coverage.with_copies(1)"),
     "trust a torn tail": (
@@ -54,7 +53,7 @@ BUGS = {
     "take a failed fsync for success": (
         "core/disk.hpp", "result != DiskResult::failed", "true"),
     "ignore record checksums": (
-        "log/record.cpp", "== checksum_of(first + index, record)", "!= 0"),
+        "log/record.cpp", "(sums, records, frame_bytes_ + 4,", "(sums, records, 0,"),
     "acknowledge resent frames unseen": (
         "log/append_session.cpp", "frame.size()) != 0", "0) != 0"),
     "end a read while its output is catching up": (
