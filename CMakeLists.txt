@@ -23,6 +23,8 @@ if(TIDELOCK_SANITIZE)
   add_compile_options(-O1 -fsanitize=${TIDELOCK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   # UBSan's vptr check opens a pipe, so it raises false alarms in tests that use up all descriptors.
   add_compile_options(-fno-sanitize=vptr)
+  # Under sanitizers, GCC 12 raises false alarms inside std::regex.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${TIDELOCK_SANITIZE})
 endif()
 
