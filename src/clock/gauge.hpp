@@ -14,8 +14,9 @@ namespace tidelock {
 // The sum of a node's gauges.
 struct LinkReading {
   int links = 0;
-  double pull = 0;       // Each link adds from about -1, "wait for me", to 1, "I am waiting for you".
-  double in_flight = 0;  // The most frames' worth of round trip on any link.
+  double pull = 0;  // Each link adds from about -1, "wait for me", to 1, "I am waiting for you".
+  double bounds = 0;
+  double in_flight = 0;                                    // The most frames' worth of round trip on any link.
   double free_slack = std::numeric_limits<double>::max();  // The least that any link can gain or lose beyond its own.
   Floor heard;
 };
@@ -37,6 +38,7 @@ class Gauge {
     const double in_flight = std::max(0.0F, sign_ * gap_ * bound_);
     sum.in_flight = std::max(sum.in_flight, in_flight);
     sum.free_slack = std::min(sum.free_slack, (bound_ - in_flight) / 2);
+    sum.bounds += bound_;
     sum.heard.add(heard, position_);
   }
 

@@ -54,7 +54,7 @@ struct RunReport {
   std::vector<SourceReport> sources;
   std::uint64_t counts_kept = 0;         // The serial of the last ShownCounts that its disk has.
   std::map<LogId, ShownEnd> shown_ends;  // From those, of epochs whose ends are in doubt.
-  std::vector<Round> history_from;       // By part, if it has a cell: the earliest cut that others could start from.
+  std::vector<Round> history_from;       // As `nodes`, if they run: the first cut that their readers could start from.
   std::uint64_t history_bytes = 0;
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,

@@ -51,12 +51,13 @@ void DataPath::find_peers(const Graph& graph, const Plan& plan) {
 }
 
 void DataPath::report_history(const Graph& graph, const CutShape& shape, RunReport& report) const {
-  report.history_from.assign(shape.parts, 0);
+  report.history_from.assign(report.nodes.size(), 0);
   for (const Crossing& crossing : wiring_.relay.crossings) {
     if (!crossing.outbound()) continue;
     const NodeId reader = graph.links[crossing.link].to;
     const Round frame = history_start(Ring(*region_, crossing.ring), crossing.first);
-    Round& cut = report.history_from[shape.part[reader]];
+    const auto writer = std::ranges::lower_bound(report.nodes, graph.links[crossing.link].from, {}, &NodeReport::node);
+    Round& cut = report.history_from.at(writer - report.nodes.begin());
     if (frame > 0) cut = std::max({cut, Round{1}, frame - std::min(frame, shape.offset[reader])});
     report.history_bytes += std::uint64_t{crossing.ring.history} * crossing.ring.frame_bytes;
   }

@@ -22,8 +22,9 @@ std::map<LinkId, std::uint32_t> size_histories(const Graph& graph, const CutShap
     for (const LinkId id : graph.nodes[node].links) {
       const LinkSpec& link = graph.links[id];
       if (plan.placement[link.to] == self) continue;
-      // A cut is whole once it has crossed the rest of the graph, whose links may be full.
-      const double wanted = 2 * static_cast<double>(depth - shape.offset[link.to]) + margin;
+      // A cut is whole once it has crossed the rest of the graph, whose links may be full. Deep graphs are cut less
+      // often.
+      const double wanted = static_cast<double>(std::max(depth, 2 * (depth - shape.offset[link.to]))) + margin;
       frames[id] =
           static_cast<std::uint32_t>(std::min({wanted, static_cast<double>(plan.options.rounds), kMostFrames}));
       bytes += static_cast<double>(frames[id]) * link.frame_bytes;

@@ -83,8 +83,11 @@ std::optional<std::vector<MachineId>> Restarts::choose_homes(const Placer::Quest
 // To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until its nodes have to
 // go back anyway.
 bool Restarts::is_worth_going_home(const Plan& plan, NodeId node) const {
-  return !failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty() ||
-         pace_.behind_for() > kTimeToCatchUp;
+  if (!failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty()) return true;
+  bool is_crowded = false;
+  for (NodeId other = 0; other < plan.home.size(); ++other)
+    is_crowded |= plan.placement[other] == plan.placement[node] && plan.home[other] != plan.home[node];
+  return is_crowded && pace_.behind_for() > kTimeToCatchUp;
 }
 
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.

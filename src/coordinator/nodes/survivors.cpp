@@ -6,7 +6,8 @@ namespace {
 bool is_sound_and_past(const Plan& plan, const CutShape& shape, const RunReport& report, Generation cell,
                        const std::vector<Round>& cuts) {
   if (cell == 0 || report.started < cell || report.broken >= cell || !report.shortage.empty()) return false;
-  return report.history_from.size() == shape.parts && std::ranges::all_of(report.nodes, [&](const NodeReport& node) {
+  return report.history_from.size() == report.nodes.size() &&
+         std::ranges::all_of(report.nodes, [&](const NodeReport& node) {
            const Round cut = shape.round_at(node.node, cuts[shape.part.at(node.node)]);
            return node.generation >= cell && node.generation <= plan.generation && node.round >= cut;
          });
@@ -19,10 +20,13 @@ std::vector<bool> choose_survivors(const Plan& plan, const Graph& graph, const C
                                    const std::vector<Round>& cuts) {
   std::vector<bool> survives(plan.machines.size());
   if (!plan.confines_failures()) return survives;
+  std::vector<Round> history_from(placement.size());
   for (MachineId id = 0; id < survives.size(); ++id) {
     const RunReport* report = reports.latest(id);
     survives[id] =
         report != nullptr && !report->nodes.empty() && is_sound_and_past(plan, shape, *report, plan.cell_of(id), cuts);
+    for (std::size_t i = 0; survives[id] && i < report->nodes.size(); ++i)
+      history_from[report->nodes[i].node] = report->history_from[i];
   }
   std::vector<std::vector<NodeId>> nodes_of(survives.size());
   for (NodeId node = 0; node < placement.size(); ++node) {
@@ -47,8 +51,8 @@ std::vector<bool> choose_survivors(const Plan& plan, const Graph& graph, const C
     going_back.pop_back();
     const PartId part = shape.part[node];
     for (const LinkId link : graph.nodes[node].inputs) {
-      const MachineId writer = placement[graph.links[link].from];
-      if (survives[writer] && reports.latest(writer)->history_from[part] > cuts[part]) send_back(writer);
+      const NodeId writer = graph.links[link].from;
+      if (history_from[writer] > cuts[part]) send_back(placement[writer]);
     }
     if (!may_differ[node]) continue;
     for (const LinkId link : graph.nodes[node].links) {

@@ -21,6 +21,26 @@ TEST(Gauge, FramesOnTheWireSlowNeitherEnd) {
   EXPECT_NEAR(at_writer.in_flight, 20, 0.1);
 }
 
+TEST(Gauge, WhatIsInFlightOnADeepLinkTakesNoSlackFromAShallowOne) {
+  Gauge deep(Gauge::End::reader, 60'000, 30'000);
+  Gauge shallow(Gauge::End::writer, 4096, 2048);
+  LinkReading reading;
+  for (int tick = 0; tick < 1000; ++tick) {
+    deep.read(20'000, {1000, {}, UINT16_MAX / 2}, reading = {});
+    shallow.read(2048, {}, reading);
+  }
+  EXPECT_NEAR(reading.in_flight, 10'000, 10);
+  EXPECT_EQ(reading.free_slack, 2048);
+}
+
+TEST(Leeway, ANodeBehindDeepLinksHoldsNobodyBackUntilItHasABacklog) {
+  Leeway leeway;
+  EXPECT_GT(leeway.factor({.links = 2, .bounds = 120'000}, 1s), 10);
+  const LinkReading behind{.links = 2, .pull = 0.5, .bounds = 120'000};
+  leeway.factor(behind, 1s);
+  EXPECT_EQ(leeway.factor(behind, 1s), 1);
+}
+
 TEST(Beacon, OldNewsGivesWayToNewAndThenEnds) {
   const Beacon slow{1000};
   EXPECT_EQ(Beacon::slower(slow.aged(50ms), {1100}).capacity, 1000);
