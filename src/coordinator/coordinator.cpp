@@ -97,7 +97,8 @@ Answer Coordinator::plan_for(const Request& request) const {
 
 void Coordinator::hear(Session& session, Report report) {
   // It follows a map that etcd does not have. With no answer, it will look there, and find that out.
-  if (!map().history.includes(report.position)) return;
+  // Or the map is one whose writing went unanswered, and then etcd is back, however long the last pulse may yet hang.
+  if (!map().history.includes(report.position)) return store_calls_ <= 2 ? refresh_map() : void();
   std::erase_if(report.runs, [&](const auto& run) { return !state_.runs.contains(run.first); });
   for (auto& [id, run] : state_.runs) run.hear(report, graphs_.find(id).get());
   for (const RunId run : report.lacking_files) state_.working_set.need(run);
@@ -399,6 +400,10 @@ void Coordinator::pulse() {
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };
   pulses_.set_period(own != nullptr && std::ranges::any_of(own->runs, has_trunks) ? kQuickPulsePeriod : kPulsePeriod);
+  refresh_map();
+}
+
+void Coordinator::refresh_map() {
   if (loop_.now() < refresh_at_) return;
   refresh_at_ = loop_.now() + kPulsePeriod * 3 / 4;
   ++store_calls_;

@@ -58,6 +58,7 @@ class Coordinator {
   void propose(Proposal next);
   bool has_store() const;
   void pulse();
+  void refresh_map();
   void write_pulse(Task done);
   std::int64_t pulse_to_name() const;
   bool has_heard(const Machine& machine) const;

@@ -228,6 +228,9 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
     NodeReport report = progress.nodes[node];
     status.started &= report.generation == plan.generation;
     report.round = std::max(progress.furthest[node], node < plan.furthest.size() ? plan.furthest[node] : 0);
+    for (const std::uint32_t output :
+         plan.state == RunState::done ? graph.nodes[node].outputs : std::vector<std::uint32_t>{})
+      report.round = std::max(report.round, progress.committed(graph.log_of_output(output)));
     behind += report.generation != plan.generation ||
               progress.nodes[node].round < std::min(report.round, plan.options.rounds);
     report.processes = progress.processes[node];
