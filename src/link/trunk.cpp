@@ -13,6 +13,14 @@ constexpr std::size_t kBatchBytes = 128 * kKiB;
 constexpr std::size_t kEnoughBytes = 48 * kKiB;
 constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
 constexpr Duration kTimerSlack = 2500us;
+
+// News of a slow node ends only by its age. Clocks add a tick at each hop, but here it waits for a message, and would
+// go round a corner turn for many seconds. With all of that wait it would not reach the far side.
+std::uint64_t passed_on(Beacon beacon, const Trunk::Timing& timing) {
+  const Duration wait = std::min<Duration>(timing.longest_hold / 4 - 10ms, 30ms);
+  return (wait > 0ms ? beacon.aged(wait) : beacon).pack();
+}
+
 }  // namespace
 
 void Trunk::add(const Crossing& crossing) {
@@ -102,7 +110,7 @@ void Trunk::set_gathering(Gathering gathering) {
 void Trunk::queue_credit(End& end) {
   end.told = end.ring.read();
   const auto more = static_cast<std::uint32_t>(end.ring.written() - end.told);
-  entries_.push_back({end.link, more, end.told, end.ring.reader_beacon().pack()});
+  entries_.push_back({end.link, more, end.told, passed_on(end.ring.reader_beacon(), timing_)});
 }
 
 // The slots are sent without a copy. None is overwritten while it waits, since only this connection brings credit.
@@ -112,7 +120,7 @@ void Trunk::queue_frames(End& end) {
     const Round most = std::max<Round>(1, (kBatchBytes - body_bytes_) / frame_bytes);
     const ByteView slots = end.ring.run(end.told, std::min(written, end.told + most));
     const auto count = static_cast<std::uint32_t>(slots.size() / frame_bytes);
-    entries_.push_back({end.link, count, end.told, end.ring.writer_beacon().pack()});
+    entries_.push_back({end.link, count, end.told, passed_on(end.ring.writer_beacon(), timing_)});
     body_.emplace_back(region_, slots);
     body_bytes_ += slots.size();
     end.told += count;
