@@ -42,7 +42,7 @@ class MapFollower final : public MapHolder {
   const Machine& self_;
   StoredMap map_;
   Buffer encoded_;
-  std::vector<std::function<void(bool)>> waiting_;  // For the refresh that is under way.
+  std::map<Time, std::vector<std::function<void(bool)>>> waiting_;  // By when their call to etcd began.
   Sequence served_until_ = 0;
   bool suspending_ = false;
 };
