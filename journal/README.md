@@ -85,6 +85,7 @@ present ones. Begin with the first four.
 - [Turning the fringe for every spectrum](observatory/turning-the-fringe.md)
 - [A replay is told the orders that came before it](observatory/earlier-orders.md)
 - [Telling a silent antenna from a slow cluster](observatory/a-silent-antenna.md)
+- [The sky is recorded once, and guests follow it](observatory/shared-feeds.md)
 - [When a packet is lost, and who logs it](observatory/receiving-packets.md)
 - [A stream is declared, and a jump must last](observatory/declared-streams.md)
 - [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)

@@ -8,6 +8,7 @@
 
 #include "cli/command_line.hpp"
 #include "core/codec.hpp"
+#include "guests/trial.hpp"
 #include "operators/trial.hpp"
 
 namespace tidelock::sim {
@@ -24,6 +25,7 @@ struct Options {
   bool analysts = false;
   bool sources = false;
   bool racks = false;
+  bool guests = false;
   bool verbose = false;
 };
 
@@ -44,6 +46,7 @@ struct Board {
 // What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
   if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose).violation;
+  if (options.guests) return run_guests_trial(seed, tally, options.verbose).violation;
   if (options.sources) return run_sources_trial(seed, tally, options.verbose).violation;
   if (options.analysts) return run_analysts_trial(seed, tally, options.verbose).violation;
   if (options.operators) return run_operators_trial(seed, options.shifts, tally, options.verbose).violation;
@@ -111,6 +114,7 @@ int main(int argc, char** argv) {
   app.add_flag("--analysts", options.analysts, "As --operators, with pins, audits and replays too");
   app.add_flag("--sources", options.sources, "Have the cluster start sources, and senders draw heads");
   app.add_flag("--racks", options.racks, "Put the machines of every seed in racks, which fail as a whole");
+  app.add_flag("--guests", options.guests, "Run a recording, and guests that follow its feeds");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

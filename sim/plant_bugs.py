@@ -204,10 +204,26 @@ RACKS_BUGS = {
         ": racks_(std::vector<Racks::Site>(reports.racks().machines())) {"),
 }
 
+GUESTS_BUGS = {
+    "delete a recording under its guest": (
+        "coordinator/runs/reruns.cpp", "? guest_of(run, map) :", "? nullptr :"),
+    "a guest does not hear of its host's trimming": (
+        "coordinator/runs/guests.cpp", "follow_trimming(plan.logs[log], host.logs[theirs], span);", ""),
+    "a guest has a schedule of its own": (
+        "coordinator/runs/guests.cpp", "plan.origin_unix_ns = host.origin_unix_ns;", ""),
+    "nothing bounds a guest's abandoned output": (
+        "coordinator/runs/run_steering.cpp", "schedule_age, ties.host);", "schedule_age, nullptr);"),
+    "a guest's stages start where its outputs do": (
+        "cluster/plan.cpp", "options.guest ? options.guest->cut() : 0", "options.guest ? options.guest->from : 0"),
+    "a guest holds its host's rounds": (
+        "coordinator/runs/reruns.cpp", "if (borrows_from(other, plan.run)) held.add(other.options.rerun->held);",
+        "if (other.options.guest && other.under_way()) held.add({0, kForever});"),
+}
+
 # By the simulator's option for the trials that can show them.
 KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS,
          "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS, "--sources": SOURCES_BUGS,
-         "--racks": RACKS_BUGS}
+         "--racks": RACKS_BUGS, "--guests": GUESTS_BUGS}
 
 
 def misfits(root=ROOT):

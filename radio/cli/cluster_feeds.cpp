@@ -68,10 +68,15 @@ void ClusterFeeds::report(const Status& status) {
     if (log.awaits_graph) progress.held_back.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
+  const bool is_recording = progress.acked.size() == status.nodes.size();
+  if (is_recording) progress.filtered = status.progress();
   for (const radio::Input& input : correlator_.inputs) {
-    progress.filtered = std::min(progress.filtered, status.nodes.at(input.filter_bank).report.round);
+    if (!is_recording) progress.filtered = std::min(progress.filtered, status.nodes.at(input.filter_bank).report.round);
   }
   const Plan& plan = session_.view().plan();
+  for (const LogLayout& log : plan.logs) {
+    if (log.borrowed) progress.held_back.insert(log.name), progress.flagged[log.name] = 0;  // Its own run flags it.
+  }
   for (const auto& [feed, source] : plan.options.sources) {
     const LogStatus& log = status.logs.at(feed);
     if (log.committed >= plan.rounds_due(feed, status.nodes.at(log.node).report.round, kNever))

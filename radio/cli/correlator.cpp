@@ -16,6 +16,7 @@
 #include "radio/correlator/design.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/layout_file.hpp"
+#include "radio/correlator/recording.hpp"
 #include "radio/correlator/utc.hpp"
 
 namespace tidelock::cli {
@@ -39,6 +40,7 @@ struct Options {
   std::string gains;
   std::optional<double> flag_silent_s;
   bool simulate = false;
+  bool record = false;
   std::string sky;
   std::string mount;
   ProductFlags products;
@@ -154,6 +156,7 @@ int print_graph(const Options& options) {
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
   const Graph graph = options.products.write(design, catalog);
+  if (options.record) return fmt::print("{}", radio::write_recording(design)), 0;
   const auto correlator = radio::Correlator::in(graph);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(graph.text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
@@ -232,6 +235,7 @@ void define_night(CLI::App& app, Options& options) {
                  "--listen holds its samples")
       ->type_name("SECONDS")
       ->check((CLI::Range(1.0, 1e6) | CLI::IsMember({"0"})).description(""));
+  app.add_flag("--record", options.record, "Write only the feeds, for correlators to follow with submit --feeds-of");
   auto* simulate = app.add_flag("--simulate", options.simulate, "Make the antennas sky stages, not logged feeds");
   app.add_option("--sky", options.sky, "The sources, as JSON; by default, three near the centre")->needs(simulate);
   app.add_option("--seed", design.seed, "Of the simulated noise")->needs(simulate);

@@ -20,7 +20,8 @@ struct Options {
 class Console {
  public:
   Console(ClientSession& session, const Graph& graph, const std::string& orders)
-      : correlator_(radio::Correlator::in(graph)),
+      : is_recording_(graph.outputs.empty()),
+        correlator_(radio::Correlator::in(graph)),
         feeds_(session, correlator_, std::bind_front(&Console::take, this), [this] { controller_.advance(); }),
         controller_(correlator_, feeds_.opener(), say) {
     // A mistake here ends the command, before anything is logged.
@@ -45,7 +46,11 @@ class Console {
     std::fflush(stdout);
   }
 
-  radio::Order parse(radio::Words words) const { return radio::Order::parse(words, correlator_, read_file); }
+  radio::Order parse(radio::Words words) const {
+    if (is_recording_ && words[0] != "missing" && words[0] != "back")
+      throw BadInput("a recording takes only `missing` and `back`; give other orders to its guests, with --run");
+    return radio::Order::parse(words, correlator_, read_file);
+  }
 
   // An order waits for a status that was asked for after it was typed, or it could be answered from older counts.
   void take(radio::Progress progress) {
@@ -76,6 +81,7 @@ class Console {
     }
   }
 
+  bool is_recording_;
   const radio::Correlator correlator_;
   ClusterFeeds feeds_;
   radio::Controller controller_;

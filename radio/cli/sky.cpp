@@ -7,6 +7,7 @@
 #include "linux/host/source_environment.hpp"
 #include "linux/os/fd.hpp"
 #include "radio/correlator/correlator.hpp"
+#include "radio/correlator/recording.hpp"
 #include "radio/correlator/sky_model.hpp"
 #include "radio/stages/radio.hpp"
 
@@ -33,7 +34,8 @@ std::pair<Graph, std::string> graph_and_antenna(const Options& options) {
 
 // The stage that `correlator --simulate` would have put in the antenna's place.
 Setup sky_setup(const Options& options) {
-  const auto [graph, antenna] = graph_and_antenna(options);
+  auto [graph, antenna] = graph_and_antenna(options);
+  if (radio::is_recording(graph)) graph = radio::instrument_of(graph);
   const auto correlator = radio::Correlator::in(graph);
   if (correlator.real) throw BadInput("the simulated sky has complex voltages only; write the graph without --real");
   const Setup filter = setup_of(graph, correlator.inputs[correlator.input_named(antenna)].filter_bank);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "radio/correlator/layout.hpp"
+#include "radio/correlator/recording.hpp"
 #include "radio/stages/filter_bank.hpp"
 #include "radio/stages/radio.hpp"
 
@@ -113,11 +114,13 @@ bool holds_beam(const Graph& graph, const LogSpec& output) {
 }
 
 bool Correlator::is_in(const Graph& graph) {
+  if (is_recording(graph)) return true;
   return std::ranges::any_of(graph.nodes, is_filter_bank) &&
          std::ranges::any_of(graph.outputs, std::bind_front(holds_visibilities, std::cref(graph)));
 }
 
 Correlator Correlator::in(const Graph& graph, const std::string& output) {
+  if (is_recording(graph)) return in(instrument_of(graph), output);
   if (!is_in(graph))
     throw BadInput(fmt::format("graph '{}' is no correlator; `tidelock correlator` writes one", graph.name));
   Correlator correlator;

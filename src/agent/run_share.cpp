@@ -24,7 +24,7 @@ RunShare::Computed::Computed(RunShare& share)
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
   const bool has_forgotten = !computed_;
   if (has_forgotten) computed_ = std::make_unique<Computed>(*this);
-  if (plan.options.rerun) follow_lenders(map);
+  follow_lenders(map);
   if (!has_forgotten && graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&
@@ -46,9 +46,8 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
 }
 
 void RunShare::follow_lenders(const ClusterMap& map) {
-  const Rerun rerun = plan_.options.rerun.value_or(Rerun{});
   const std::size_t known = lenders_.size();
-  for (const RunId run : {rerun.source, rerun.feeds}) {
+  for (const RunId run : plan_.options.lenders()) {
     const Plan* lender = map.find(run);
     if (lender == nullptr || !map.is_in_force(*lender) || !lender->has_started()) continue;
     Plan& copy = lenders_[run];
@@ -120,7 +119,10 @@ bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {
   });
 }
 
-Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->shortfall() : 0}; }
+// A guest that is behind reads old rounds, which is background work, and so would hold itself back.
+Strain RunShare::strain() {
+  return {logs_.write_latency(), runner_ && !plan_.options.guest ? runner_->shortfall() : 0};
+}
 
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;

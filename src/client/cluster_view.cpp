@@ -241,6 +241,7 @@ std::optional<bool> ClusterView::is_within(const std::map<LogId, Round>& told_of
   for (const auto& [log, told] : told_of) {
     if (ends.empty() || told <= (log < ends.size() ? ends[log] : std::ranges::min(ends))) continue;
     if (log < ends.size()) return false;
+    if (plan.options.guest && told <= plan.options.guest->from) continue;  // An empty output ends there.
     const std::shared_ptr<const Graph> graph = graphs_.get(plan.graph);
     if (!graph) return std::nullopt;
     if (told > rounds_from_input(*graph, ends)[graph->log(log).node]) return false;

@@ -20,38 +20,6 @@ std::string meaning_but_for_code(Graph graph) {
   return meaning_of(std::move(graph));
 }
 
-// How long after a cut new stages need until every output has input by every path. Until then some link gives zeros.
-// Paths through loops are not searched: none is longer than the delays into all the nodes in and behind them.
-Round longest_lead(const Graph& graph, const CutShape& shape) {
-  std::vector<Round> lead = shape.offset;
-  std::vector<std::size_t> awaited(graph.nodes.size());
-  for (const LinkSpec& link : graph.links) awaited[link.to] += link.from != link.to ? 1 : 0;
-  std::vector<NodeId> ready;
-  for (NodeId node = 0; node < awaited.size(); ++node) {
-    if (awaited[node] == 0) ready.push_back(node);
-  }
-  for (std::size_t i = 0; i < ready.size(); ++i) {
-    for (const LinkId id : graph.nodes[ready[i]].links) {
-      const LinkSpec& link = graph.links[id];
-      if (link.from == link.to) continue;
-      lead[link.to] = std::max(lead[link.to], lead[link.from] + link.delay);
-      if (--awaited[link.to] == 0) ready.push_back(link.to);
-    }
-  }
-  std::vector<Round> within_loops(graph.nodes.size());
-  Round into_loops = 0;
-  for (const LinkSpec& link : graph.links) {
-    if (awaited[link.from] == 0 || link.from == link.to) continue;
-    within_loops[link.to] = std::max<Round>(within_loops[link.to], link.delay);
-    into_loops = std::max({into_loops, lead[link.from], lead[link.to]});
-  }
-  const Round past_loops = std::reduce(within_loops.begin(), within_loops.end(), into_loops);
-  Round most = shape.depth();
-  for (const LogSpec& output : graph.outputs)
-    most = std::max(most, awaited[output.node] == 0 ? lead[output.node] : past_loops);
-  return most;
-}
-
 // How many copies of the graph the machines have cores for, when each goes at the pace of its slowest node.
 std::uint32_t room_for(const Graph& graph, const Status& status) {
   const auto is_under_way = [](const RunSummary& run) { return run.state < RunState::done; };
@@ -134,13 +102,17 @@ class Planner {
     const std::optional<Round> cut =
         at_checkpoint_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
     // A replay's checkpoints lead to the right bytes only from where its own span began.
-    const bool is_unsettled = fits_ && source_.options.rerun && span.first < source_.options.rerun->span.first;
+    const RunOptions& run = source_.options;
+    const bool is_unsettled = fits_ && span.first < (run.rerun   ? run.rerun->span.first
+                                                     : run.guest ? run.guest->from
+                                                                 : 0);
     if (!cut || is_unsettled || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
       throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
                                  earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
     const std::vector<Round> cuts = fits_ ? kept_.cuts_at(*cut, shape_.parts) : std::vector(shape_.parts, *cut);
     Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, asked_, cuts, !fits_ || cut == kept_.blank};
+    if (lender_.options.guest) rerun.host = lender_.options.guest->host;
     // An audit goes on to the end of the stretch, if that is kept, to see that it arrives at the checkpoint there.
     const Round most =
         std::min({source_.progress(), kept_until(lender_, true, *cut), kept_until(source_, false, span.first)});
@@ -160,7 +132,7 @@ class Planner {
     const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : std::nullopt;
     if (!cut || cut == kept_.blank) return std::nullopt;
     const RunOptions& run = source_.options;
-    const Round began = run.rerun ? run.rerun->cut() : run.replay ? last_of(run.replay->cuts) : 0;
+    const Round began = run.rerun ? run.rerun->cut() : run.replay ? last_of(run.replay->cuts) : kept_.blank.value_or(0);
     const Round due = began >= input ? began : kept_.after(input);
     const Round outputs = audit_ || run.rerun ? trimmed(source_, false) : 0;
     if (*cut <= due || kept_.first_round(*cut) <= outputs) return std::nullopt;
@@ -188,11 +160,13 @@ class Planner {
     return most;
   }
 
-  // A pin may keep a replay's input after trimming has passed it.
+  // A pin may keep a replay's or a guest's input after trimming has passed it.
   Round first_input() const {
     const std::optional<Rerun>& rerun = source_.options.rerun;
-    const bool is_kept = rerun && keeps(lender_, true, {rerun->cut(), rerun->span.end});
-    return is_kept ? rerun->cut() : trimmed(lender_, true);
+    const std::optional<Guest>& guest = source_.options.guest;
+    const Rounds used =
+        rerun ? Rounds{rerun->cut(), rerun->span.end} : Rounds{guest ? guest->cut() : 0, source_.progress()};
+    return (rerun || guest) && keeps(lender_, true, used) ? used.first : trimmed(lender_, true);
   }
 
   Round earliest() const {
@@ -201,7 +175,8 @@ class Planner {
     const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : input;
     if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
     const bool outputs_matter = audit_ || rerun;
-    return std::max(kept_.first_round(*cut), outputs_matter ? trimmed(source_, false) : 0);
+    return std::max(kept_.first_round(*cut),
+                    outputs_matter ? trimmed(source_, false) : source_.options.guest.value_or(Guest{}).from);
   }
 
   // How far every output can get on the input that there is.
@@ -225,6 +200,49 @@ class Planner {
 };
 
 }  // namespace
+
+// Paths through loops are not searched: none is longer than the delays into all the nodes in and behind them.
+Round longest_lead(const Graph& graph, const CutShape& shape) {
+  std::vector<Round> lead = shape.offset;
+  std::vector<std::size_t> awaited(graph.nodes.size());
+  for (const LinkSpec& link : graph.links) awaited[link.to] += link.from != link.to ? 1 : 0;
+  std::vector<NodeId> ready;
+  for (NodeId node = 0; node < awaited.size(); ++node) {
+    if (awaited[node] == 0) ready.push_back(node);
+  }
+  for (std::size_t i = 0; i < ready.size(); ++i) {
+    for (const LinkId id : graph.nodes[ready[i]].links) {
+      const LinkSpec& link = graph.links[id];
+      if (link.from == link.to) continue;
+      lead[link.to] = std::max(lead[link.to], lead[link.from] + link.delay);
+      if (--awaited[link.to] == 0) ready.push_back(link.to);
+    }
+  }
+  std::vector<Round> within_loops(graph.nodes.size());
+  Round into_loops = 0;
+  for (const LinkSpec& link : graph.links) {
+    if (awaited[link.from] == 0 || link.from == link.to) continue;
+    within_loops[link.to] = std::max<Round>(within_loops[link.to], link.delay);
+    into_loops = std::max({into_loops, lead[link.from], lead[link.to]});
+  }
+  const Round past_loops = std::reduce(within_loops.begin(), within_loops.end(), into_loops);
+  Round most = shape.depth();
+  for (const LogSpec& output : graph.outputs)
+    most = std::max(most, awaited[output.node] == 0 ? lead[output.node] : past_loops);
+  return most;
+}
+
+Status with_shared_feeds(Status guest, const Status& host) {
+  for (const LogStatus& theirs : host.logs) {
+    if (!theirs.is_feed || !guest.options.guest->follows(theirs.name)) continue;
+    const auto log = std::ranges::find(guest.logs, theirs.name, &LogStatus::name);  // Feeds come first.
+    if (log == guest.logs.end()) continue;
+    std::tie(log->committed, log->pinned) = std::tie(theirs.committed, theirs.pinned);
+    log->trimmed = std::max(theirs.trimmed, guest.options.guest->cut());
+    log->pinned.add({theirs.trimmed, log->trimmed});
+  }
+  return guest;
+}
 
 bool checkpoints_fit(const Graph& original, const Graph& graph) {
   return meaning_but_for_code(graph) == meaning_but_for_code(original);

@@ -15,7 +15,8 @@ void check_chain(const LogLayout& log) {
     TL_ASSERT(gap.first <= gap.end && log.kept(gap).empty());
     TL_ASSERT(segment.epoch < (last ? log.tail.epoch : log.sealed[i + 1].epoch));
   }
-  TL_ASSERT(log.kept({0, log.sealed.empty() ? log.tail.first : log.sealed.front().rounds.first}).empty());
+  TL_ASSERT(log.borrowed ||
+            log.kept({0, log.sealed.empty() ? log.tail.first : log.sealed.front().rounds.first}).empty());
   TL_ASSERT(log.pinned.end() <= log.trimmed && (!log.borrowed || log.tail.state == TailState::idle));
   const std::vector<MachineId> members = log.tail.ensemble.machines();
   TL_ASSERT(members.size() >= 2 && std::set(members.begin(), members.end()).size() == log.tail.ensemble.code.n);

@@ -9,6 +9,14 @@
 
 namespace tidelock {
 
+std::vector<RunId> RunOptions::lenders() const {
+  if (guest) return {guest->host};
+  if (!rerun) return {};
+  std::vector runs{rerun->source, rerun->feeds};
+  if (rerun->host != 0) runs.push_back(rerun->host);
+  return runs;
+}
+
 Numbering Numbering::of(std::span<const Machine> machines) {
   std::vector<std::string> all;
   for (const Machine& machine : machines) all.push_back(machine.name);
@@ -62,7 +70,7 @@ bool Plan::is_replay_to_be_mended() const {
 }
 
 std::optional<Round> Plan::blank_cut() const {
-  if (!options.rerun) return 0;
+  if (!options.rerun) return options.guest ? options.guest->cut() : 0;
   if (options.rerun->blank) return options.rerun->cut();
   return std::ranges::count(options.rerun->cuts, 0) > 0 ? std::optional<Round>(0) : std::nullopt;
 }
@@ -84,7 +92,8 @@ RoundSet Plan::stretches_wanted() const {
 }
 
 void Plan::fail(std::string reason) {
-  const bool logs_input = is_logging(state) && options.is_original() && std::ranges::any_of(logs, &LogLayout::is_feed);
+  const auto is_own_feed = [](const LogLayout& log) { return log.is_feed && !log.borrowed; };
+  const bool logs_input = is_logging(state) && options.is_original() && std::ranges::any_of(logs, is_own_feed);
   enter(logs_input ? RunState::failed_but_logging : RunState::failed);
   failure = std::move(reason);
 }
@@ -107,7 +116,7 @@ ClockSettings Plan::clock() const {
 const Source* Plan::source_of(const Graph& its_graph, LogId feed) const {
   static const Source kNoise{kSynthesize};
   static const Source kAttendant{"tidelock attend"};
-  if (!options.is_original()) return nullptr;
+  if (!options.is_original() || (options.guest && options.guest->follows(its_graph.log(feed).name))) return nullptr;
   if (options.synthetic) return &kNoise;
   if (options.sources.contains(feed)) return &options.sources.at(feed);
   return its_graph.nodes[its_graph.log(feed).node].is_attended() ? &kAttendant : nullptr;

@@ -8,6 +8,7 @@
 
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
+#include "cluster/guest.hpp"
 #include "cluster/hangs.hpp"
 #include "cluster/history.hpp"
 #include "cluster/peaks.hpp"
@@ -38,11 +39,14 @@ struct RunOptions {
   std::optional<Rerun> rerun;
   SourcesByFeed sources;
   bool fixed_heads = false;  // Senders do not draw them.
-  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads)
+  std::optional<Guest> guest;
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads, guest)
   bool operator==(const RunOptions&) const = default;
 
   // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
   bool is_original() const { return !replay && !rerun; }
+  // The runs whose logs it reads. A borrowed log is that of the first which has one of its own like it.
+  std::vector<RunId> lenders() const;
 };
 
 // How many of a feed's rounds have flags for samples that nobody could send.
@@ -116,7 +120,7 @@ struct Plan : Directory {
   std::uint64_t first_term = 0;          // In which it was asked for.
   std::uint32_t least_epoch_number = 0;  // Beyond those that other histories may have used.
   Sequence switched_at = 0;              // When another history last took the place of its own.
-  Position lender_stamp;                 // Of a re-run: the version of the run whose feeds it was made from.
+  Position lender_stamp;                 // The version of the run whose feeds it borrows, when it was submitted.
   Erased erased;                         // Of a tombstone.
   bool leaves_a_fork = false;   // Of a tombstone: its folders may have files of another version, which lives on.
   bool may_lack_graph = false;  // In etcd, since a recovery. The disks offer their versions until one has brought it.

@@ -40,7 +40,8 @@ struct Rerun {
   Rounds held;              // Of the source's rounds, while it is under way.
   std::uint32_t seat = 0;   // How many machines along its nodes are placed, to be clear of others that run beside it.
   bool other_code = false;  // It was asked to use other built-in stages, which are no part of a graph's meaning.
-  TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code)
+  RunId host = 0;           // Of `feeds`, if that is a guest.
+  TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code, host)
   bool operator==(const Rerun&) const = default;
   Round cut() const { return last_of(cuts); }
   void check() const {

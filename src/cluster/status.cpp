@@ -97,6 +97,11 @@ std::uint64_t history_bytes_of(const Status& status) {
   return bytes;
 }
 
+Json host_of(const Status& status) {
+  const std::optional<Guest>& guest = status.options.guest;
+  return guest ? Json{{"run", guest->host_name}, {"from", guest->from}, {"feeds", guest->feeds}} : Json();
+}
+
 Json to_json(const Status& status, const NodeStatus& node) {
   const NodeReport& report = node.report;
   return {{"name", node.name},
@@ -275,6 +280,7 @@ std::string to_json(const Status& status) {
             {"standing_by", names_of(status, status.standing_by())},
             {"racks", to_json(rack_loss(status))},
             {"rerun", rerun_of(status)},
+            {"feeds_of", host_of(status)},
             {"history_bytes", history_bytes_of(status)}};
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
   for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost,
@@ -374,6 +380,9 @@ std::string to_text(const Status& status) {
     text += fmt::format("{} rounds {} up to {} of run {}\n", rerun->audit ? "audits" : "replays", rerun->span.first,
                         rerun->span.end, rerun->source_name);
   }
+  if (const auto& guest = status.options.guest)
+    text +=
+        fmt::format("follows {} of run {}, from round {}\n", first_few(guest->feeds), guest->host_name, guest->from);
   if (status.findings.first) text += fmt::format("different: {}\n", describe(status, *status.findings.first, true));
   for (const auto& [name, pin] : status.pins) {
     text += fmt::format("pin {} keeps rounds {} up to {}\n", name, pin.span.first, pin.span.end);

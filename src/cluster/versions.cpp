@@ -80,6 +80,7 @@ Round last_common_round(const LogLayout& ours, const LogLayout& theirs) {
 
 // A machine may have run nodes on epochs that began after its plan was saved, so every later end counts.
 Round first_end_since(const LogLayout& ours, const LogLayout& theirs) {
+  if (theirs.borrowed) return kForever;  // Its epochs here are empty.
   // An epoch that the plan has trimmed away passes for foreign, but not if it leads up to one that the plan still has.
   const std::optional<Segment> shared = last_shared_segment(ours, theirs);
   Round first = kForever;

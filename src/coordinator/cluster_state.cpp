@@ -72,10 +72,20 @@ std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& m
 
 Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   Ties ties{held_rounds(plan, map), recovery.holds_feeds_of(plan.run)};
-  if (!plan.options.rerun) return ties;
   const auto in_force = [&](RunId run) {
     return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr;
   };
+  if (const std::optional<Guest>& guest = plan.options.guest) {
+    ties.host = in_force(guest->host);
+    for (const auto& [run, other] : map.runs) {
+      if (other.forked_from == guest->host) ties.forks_of_host.push_back(&other);
+    }
+    const OpenRun* host = find(guest->host);
+    if (host != nullptr) ties.host_schedule = &host->schedule();
+    if (host != nullptr && host->steering() != nullptr) ties.host_progress = &host->steering()->progress();
+  }
+  if (!plan.options.rerun) return ties;
+  ties.host = in_force(plan.options.rerun->host);
   ties.feeds = in_force(plan.options.rerun->feeds);
   ties.source = in_force(plan.options.rerun->source);
   const OpenRun* source = find(plan.options.rerun->source);
@@ -160,6 +170,8 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   if (plan->unproven) status.next_name = index.name_after(plan->name, map);
   if (find(run) != nullptr) {
     describe_run(*plan, reports, *find(run), *std::ranges::find(all, run, &RunNeeds::run), status);
+    if (const Plan* host = plan->options.guest ? map.find(plan->options.guest->host) : nullptr)
+      describe_shared_feeds(*plan, *host, status);
   } else if (map.phase == Phase::normal && plan->state != RunState::deleted) {
     status.problems.emplace_back("the run is still being recovered");
   }

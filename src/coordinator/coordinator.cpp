@@ -213,11 +213,11 @@ void Coordinator::pace_reruns() {
   }
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
-    if (!plan.borrows() && !plan.is_replay_to_be_mended()) continue;
-    run.set_pace(plan, excess);
-    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds}) {
+    if (!plan.borrows() && !plan.is_replay_to_be_mended() && !plan.options.guest) continue;
+    if (plan.options.rerun) run.set_pace(plan, excess);
+    for (const RunId lender : plan.options.lenders()) {
       const IndexEntry* entry = state_.index.find(lender);
-      if (plan.borrows() || (entry != nullptr && entry->state != RunState::deleted))
+      if (plan.borrows() || !plan.ended() || (entry != nullptr && entry->state != RunState::deleted))
         state_.working_set.want(lender, kLenderLinger);
     }
   }

@@ -5,6 +5,7 @@
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/proof.hpp"
+#include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/run_requests.hpp"
 #include "coordinator/status/describe.hpp"
@@ -169,7 +170,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (named == 0) {
     const bool was_used = state_.index.find(request_.submission) != nullptr;
     if (was_used) return refused_if("that run has been deleted since it was submitted");
-    if (const auto held_up = vet_rerun(next)) return *held_up;
+    if (const auto held_up = vet_lenders(next, false)) return *held_up;
     look_for_graph();
     if (!has_seen_graph_) return {};
     next.needed_graphs.push_back(request_.graph);
@@ -193,7 +194,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
-  if (const auto held_up = vet_rerun(next)) return *held_up;
+  if (const auto held_up = vet_lenders(next, true)) return *held_up;
   if (OpenRun* run = state_.find(named);
       run != nullptr && plan->has_started() && begins_a_schedule(request_, next.runs.at(named))) {
     const auto may_need_it = [](const LogLayout& log) {
@@ -208,17 +209,19 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
 }
 
 // Nothing if it may be submitted. From that very map on, what it needs is held.
-std::optional<Outcome> RequestHandler::vet_rerun(const ClusterMap& next) {
-  const std::optional<Rerun>& rerun = request_.options.rerun;
-  if (!rerun) return std::nullopt;
-  for (const RunId lender : {rerun->source, rerun->feeds}) {
+std::optional<Outcome> RequestHandler::vet_lenders(const ClusterMap& next, bool is_resumed) {
+  const RunOptions& options = request_.options;
+  if (!options.rerun && !options.guest) return std::nullopt;
+  for (const RunId lender : options.lenders()) {
     state_.working_set.want(lender, kLinger);
     if (state_.working_set.damaged().contains(lender)) return kDamaged;
     if (next.find(lender) != nullptr && next.is_in_force(*next.find(lender))) continue;
     return refused_if(
         next.find(lender) == nullptr && state_.index.find(lender) == nullptr ? "the cluster has no such run" : "");
   }
-  const std::string refusal = why_rerun_is_refused(*rerun, next);
+  const std::string refusal = options.guest
+                                  ? why_guest_is_refused(options, next.runs.at(options.guest->host), is_resumed)
+                                  : why_rerun_is_refused(*options.rerun, next);
   return refusal.empty() ? std::nullopt : std::optional(refused_if(refusal));
 }
 

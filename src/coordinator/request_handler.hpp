@@ -34,7 +34,7 @@ class RequestHandler {
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);
   Outcome apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
-  std::optional<Outcome> vet_rerun(const ClusterMap& next);
+  std::optional<Outcome> vet_lenders(const ClusterMap& next, bool is_resumed);
   std::optional<Outcome> vet_deletion(const Plan& plan, const ClusterMap& map);
   void look_for_graph();
   Outcome apply_standing(const ClusterMap& map, Proposal& next);

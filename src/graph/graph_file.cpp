@@ -117,10 +117,12 @@ class GraphReader {
     if (nodes.empty()) file.fail("node", "the graph has no nodes", "add a [[node]]");
     const Section shared = file.table("defaults").table("params");
     for (const Section& node : nodes) add_node(node, shared);
+    const bool has_only_inputs = std::ranges::count(graph_.nodes, kFeedStage, &NodeSpec::stage) == std::ssize(nodes);
+    if (has_only_inputs) describe_recording(shared);
     shared.allow_only({parameter_names_.begin(), parameter_names_.end()});
     for (const Section& link : file.tables("link")) add_links(link);
     for (const Section& output : file.tables("output")) add_output(output);
-    if (graph_.outputs.empty()) file.fail("output", "the graph saves nothing", "add an [[output]]");
+    if (graph_.outputs.empty() && !has_only_inputs) file.fail("output", "the graph saves nothing", "add an [[output]]");
     fill_in_checksum(graph_, nodes, shared);
 
     for (NodeId node = 0; node < nodes.size(); ++node) {
@@ -134,7 +136,7 @@ class GraphReader {
 
  private:
   void add_node(const Section& section, const Section& shared) {
-    section.allow_only({"name", "stage", "params", "machine", "source", "standby"});
+    section.allow_only({"name", "stage", "params", "machine", "source", "standby", "frame"});
     NodeSpec node{.name = section.name("name"), .stage = section.text("stage")};
     if (!node_ids_.emplace(node.name, graph_.nodes.size()).second) {
       section.fail("name", fmt::format("there is already a node named '{}'", node.name), "rename one of them");
@@ -150,7 +152,20 @@ class GraphReader {
     }
     node.from_plugin = catalog_.from_plugin(node.stage);
     if (section.has("machine")) node.machine = section.name("machine");
+    if (section.has("frame")) {
+      if (node.stage != kFeedStage) section.fail("frame", "only an input node has a frame", "set it on its links");
+      feed_bytes_[graph_.nodes.size()] = read_sizes(section, defaults_).frame_bytes;
+    }
     graph_.nodes.push_back(std::move(node));
+  }
+
+  // With no stage to say when its input was sampled, or by what, a recording's first node has that for it.
+  void describe_recording(const Section& shared) {
+    for (const Parameter& parameter :
+         {Parameter{.name = "start", .min = 0, .max = 1LL << 33}, Parameter{"instrument", Kind::text}}) {
+      parameter_names_.insert(parameter.name);
+      if (shared.has(parameter.name)) graph_.nodes[0].params[parameter.name] = shared.value(parameter);
+    }
   }
 
   NodeId find_node(const Section& section, const std::string& key, const std::string& name) const {

@@ -8,6 +8,14 @@ constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for al
 constexpr Duration kTendPeriod = 20ms;
 }  // namespace
 
+const Plan* lender_of(const LogLayout& log, const Plan& plan, const Lenders& lenders) {
+  for (const RunId run : plan.options.lenders()) {
+    if (!lenders.contains(run)) break;
+    if (lenders.at(run).find_same_log(log)) return &lenders.at(run);
+  }
+  return nullptr;
+}
+
 DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders,
                    Wiring wiring, const Listener& listener)
     : host_(host),
@@ -70,15 +78,16 @@ bool DataPath::lacks_history() const {
 
 void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
                       const Listener& listener) {
-  const Rerun& rerun = plan.options.rerun.value();
-  const Plan& lender = lenders.at(graph.is_feed(log) ? rerun.feeds : rerun.source);
+  const std::optional<Rerun>& rerun = plan.options.rerun;
+  const Plan& lender = *lender_of(plan.logs[log], plan, lenders);
   const LogAccess lent{access.loop, access.network, lender, access.self};
   const LogId theirs = lender.find_same_log(plan.logs[log]).value();
   const Ring ring(*region_, wiring_.logs.at(log).ring);
   const Round end = plan.end_of(graph.log(log).node);
-  if (graph.is_feed(log)) return void(feeds_.try_emplace(log, lent, theirs, ring, region_->bell(kAgentBell), end, end));
+  if (graph.is_feed(log))
+    return void(feeds_.try_emplace(log, lent, theirs, ring, region_->bell(kAgentBell), end, rerun ? end : 0));
   // The rounds between the checkpoint and the span are compared too, if they are still there.
-  const Round first = lender.logs[theirs].keeps({ring.read(), rerun.span.first}) ? 0 : rerun.span.first;
+  const Round first = lender.logs[theirs].keeps({ring.read(), rerun->span.first}) ? 0 : rerun->span.first;
   comparisons_.try_emplace(log, lent, theirs, ring, Rounds{first, end}, std::bind_front(listener.on_difference, log));
 }
 

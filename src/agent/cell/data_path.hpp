@@ -12,6 +12,7 @@ namespace tidelock {
 
 // The plans of the runs that a re-run reads from, by run. They are updated in place.
 using Lenders = std::map<RunId, Plan>;
+const Plan* lender_of(const LogLayout& log, const Plan& plan, const Lenders& lenders);  // Null until it is known.
 
 class DataPath {
  public:

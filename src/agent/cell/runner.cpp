@@ -139,11 +139,8 @@ void Runner::begin_generation() {
 }
 
 bool Runner::has_lenders() const {
-  return std::ranges::all_of(plan_.logs, [&](const LogLayout& log) {
-    if (!log.borrowed) return true;
-    const auto lender = lenders_.find(log.is_feed ? plan_.options.rerun->feeds : plan_.options.rerun->source);
-    return lender != lenders_.end() && lender->second.find_same_log(log);
-  });
+  return std::ranges::all_of(
+      plan_.logs, [&](const LogLayout& log) { return !log.borrowed || lender_of(log, plan_, lenders_) != nullptr; });
 }
 
 void Runner::record(const Snapshot& record) {

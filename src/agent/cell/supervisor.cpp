@@ -34,7 +34,7 @@ Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> grap
       graph_(std::move(graph)),
       shape_(shape),
       stride_(plan.stride),
-      yields_(plan.options.rerun.has_value()),
+      yields_(!plan.options.lenders().empty()),
       ticker_(loop, kFrozenCheckPeriod, [this] { replace_frozen(); }) {}
 
 void Supervisor::employ(const std::vector<NodeId>& nodes, const Plan& plan) {

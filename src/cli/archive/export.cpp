@@ -67,6 +67,10 @@ class Export {
     if (const auto& rerun = observation_->plan().options.rerun)
       throw BadInput(
           fmt::format("run {} has no input of its own; export run {}", observation_->plan().name, rerun->source_name));
+    if (const auto& guest = observation_->plan().options.guest) {
+      throw BadInput(fmt::format("run {} shares the input of run {}; export that, and `read` this one's outputs",
+                                 observation_->plan().name, guest->host_name));
+    }
     if (observation_->plan().awaits_comparison()) {
       throw BadInput(fmt::format(
           "the outputs of run {} have not been found identical to its archive's; finish its `tidelock import` first",

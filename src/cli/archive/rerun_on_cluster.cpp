@@ -34,6 +34,16 @@ Status status_of(ClientSession& session, RunId run) {
   }
 }
 
+struct HostIsGone : BadInput {
+  using BadInput::BadInput;
+};
+
+Status host_status(ClientSession& session, const Guest& guest) {
+  if (std::ranges::count(session.ask({Verb::list}).runs, guest.host, &RunSummary::run) == 0)
+    throw HostIsGone(fmt::format("its input was that of run {}, which has been deleted", guest.host_name));
+  return status_of(session, guest.host);
+}
+
 void replace_plugin(Graph& graph, const std::string& file) {
   const auto file_name = [](const Plugin& plugin) { return std::filesystem::path(plugin.name).filename(); };
   const auto plugin = std::ranges::find(graph.plugins, std::filesystem::path(file).filename(), file_name);
@@ -101,6 +111,9 @@ class Rerunner {
       graph_ = std::move(loaded.graph);
       if (fits && !options.other_code) keep_built_in_code(original_.graph, graph_);
     }
+    if (graph_.outputs.empty()) {
+      throw BadInput("a recording computes nothing; audit its guests, or replay it through a --graph with outputs");
+    }
     if (options.other_code) use_own_code(graph_, options.graph.empty() && session.view().plan().options.rerun);
     other_built_ins_ = options.other_code && !is_own_code(original_.graph.built_in);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);
@@ -155,6 +168,8 @@ class Rerunner {
       // Asked afterwards, it counts all the input that those outputs were made from.
       const std::optional<Rerun>& rerun = original_.status.options.rerun;
       original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
+      if (const std::optional<Guest> guest = original_.feeds.options.guest)
+        original_.feeds = with_shared_feeds(std::move(original_.feeds), host_status(session_, *guest));
       const std::optional<Round> first = late_start(original_, graph_, wish_);
       if (!first) return;
       if (session_.loop().now() < deadline) continue;
@@ -288,6 +303,8 @@ int audit_on_cluster(const ClusterRerun& options) {
       verdict = carry_out();
     }
     code = audit.report(verdict, rerunner.has_other_code());
+  } catch (const HostIsGone& reason) {
+    fmt::print("could not tell: {}\n", reason.what());
   } catch (const std::exception&) {
     audit.withdraw();
     throw;

@@ -18,6 +18,7 @@ struct Timeline {
 // Unless the graph says when its input was sampled, a round's time is when it was due.
 Timeline timeline_of(const Plan& plan, const Graph& graph) {
   if (const auto start = start_time_of(graph)) return {from_seconds(static_cast<double>(*start)) / 1s * 1s, graph.rate};
+  if (const auto& guest = plan.options.guest; guest && guest->start) return {*guest->start * 1s, guest->rate};
   if (plan.options.clock.rate > 0 && plan.origin_unix_ns != 0 && plan.has_had_one_schedule())
     return {Duration(plan.origin_unix_ns), plan.options.clock.rate};
   throw BadInput(fmt::format(

@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cli/common/guest_flags.hpp"
 #include "cli/common/handover.hpp"
 #include "cli/common/run_flags.hpp"
 #include "graph/graph_file.hpp"
@@ -18,7 +19,9 @@ struct Options {
   std::string like;
   ClusterOptions cluster;
   RunFlags run;
+  GuestFlags guest;
   double wait_s = 300;
+  bool json = false;
 };
 
 // With the very code that it ran, and whichever of its options are not given anew.
@@ -71,7 +74,11 @@ int submit(const Options& options) {
   if (!options.cluster.run.name.empty() && options.cluster.run.name != name)
     throw BadInput("--name and --run name different runs; give only one of them");
   if (options.graph.empty() && options.like.empty()) throw BadInput("give a graph file, or --like RUN");
-  const auto [graph, run] = options.like.empty() ? graph_from_file(options) : copy_of_run(options);
+  auto [graph, run] = options.like.empty() ? graph_from_file(options) : copy_of_run(options);
+  const double rate = run.clock.rate;
+  options.guest.resolve(options.cluster, graph, name_of_run(name, graph), run);
+  if (!options.run.rate.empty() && run.clock.rate != rate)
+    fmt::print(stderr, "it keeps to the schedule of run {}, and not to --rate\n", options.guest.host);
   ClientSession session(options.cluster.resolve());
   const Time deadline = session.loop().now() + from_seconds(options.wait_s);
   Time complain_at = session.loop().now() + 5s;
@@ -90,6 +97,7 @@ int submit(const Options& options) {
   if (status.state == RunState::failed_but_logging) throw Failure(status.failure + "; " + describe_logging(status));
   if (status.state == RunState::failed) throw Failure(status.failure);
   warn_if_too_slow(graph, status);
+  if (options.json) fmt::print("{}\n", to_json(status));
   return 0;
 }
 
@@ -98,6 +106,7 @@ Action define(CLI::App& app) {
   auto* graph = app.add_option("graph", options->graph, "The graph file");
   options->cluster.add_to(app);
   options->run.add_to(app);
+  options->guest.add_to(app);
   app.add_option("--like", options->like, "Instead of a file: the graph, rate and retention of this run")
       ->type_name("RUN")
       ->excludes(graph)
@@ -105,6 +114,7 @@ Action define(CLI::App& app) {
   app.add_option("--machines", options->run.options.machines, "How many agents to wait for")
       ->check(CLI::Range(2, 1 << 20));
   app.add_option("--wait", options->wait_s, "How many seconds to wait for them")->capture_default_str();
+  app.add_flag("--json", options->json, "Print the status once it runs");
   return [options] { return submit(*options); };
 }
 

@@ -24,7 +24,7 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, 
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
-    if (plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
+    if (plan.logs[log].borrowed || plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
     const PartId part = cuts_.shape().part[graph_.log(log).node];
     const Round committed = progress_.committed(log);
     Round unwanted = committed - std::min(committed, plan.options.retain);

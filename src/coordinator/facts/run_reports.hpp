@@ -60,6 +60,7 @@ class RunReports {
   const SourceReport* source(MachineId id, LogId feed) const {
     return latest(id) == nullptr ? nullptr : latest(id)->source(feed);
   }
+  RunReports of_run(RunId other) const { return {detector_, cluster_, other}; }
   // The same reports, but all count as current. That is good enough for status, which then does not flicker.
   RunReports lenient() const {
     RunReports reports = *this;

@@ -8,8 +8,8 @@ constexpr Duration kLongestPause = 600s;
 }  // namespace
 
 bool Senders::may_draw(const Plan& plan, LogId feed) const {
-  return !plan.options.fixed_heads && plan.options.is_original() && plan.source_of(graph_, feed) == nullptr &&
-         graph_.nodes[graph_.log(feed).node].machine.empty();
+  return !plan.options.fixed_heads && plan.options.is_original() && !plan.logs[feed].borrowed &&
+         plan.source_of(graph_, feed) == nullptr && graph_.nodes[graph_.log(feed).node].machine.empty();
 }
 
 // Says whether every feed that could be drawn has a sender.

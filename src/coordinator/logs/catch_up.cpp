@@ -7,18 +7,13 @@
 namespace tidelock {
 namespace {
 
-// By node. Only a feed's head knows that no more has been acknowledged.
-std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, const RunReports& reports) {
-  std::vector<Round> stops(graph.nodes.size(), kForever);
-  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
-    const Tail& tail = plan.logs[feed].tail;
-    if (tail.is_final())
-      stops[graph.log(feed).node] = plan.logs[feed].borrowed ? plan.end_of(graph.log(feed).node) : tail.first;
-    const Holding* head = reports.holding(tail.head(), feed);
-    if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.ensemble.head())) continue;
-    stops[graph.log(feed).node] = std::max(tail.first, head->committed);
-  }
-  return resting_rounds(graph, stops);
+// Only a feed's head knows that no more has been acknowledged.
+Round ceiling_of_feed(const Plan& plan, LogId feed, const RunReports& reports) {
+  const Tail& tail = plan.logs[feed].tail;
+  if (tail.is_final()) return tail.first;
+  const Holding* head = reports.holding(tail.head(), feed);
+  if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.ensemble.head())) return kForever;
+  return std::max(tail.first, head->committed);
 }
 
 // It takes all of them, and no more new disks among them than the code allows for.
@@ -68,6 +63,26 @@ void cut_off_from_input(Plan& plan, const Graph& graph, const Abandoned& tail) {
   }
 }
 
+// By node. A guest may not seal its host's feeds, so it does without those that such a machine may still be reading.
+std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, const RunReports& reports,
+                                       const Plan* host, Sequence still_saving_since) {
+  std::vector<Round> ends;
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    const NodeId node = graph.log(feed).node;
+    ends.push_back(!log.borrowed                                ? ceiling_of_feed(plan, feed, reports)
+                   : plan.options.guest || !log.tail.is_final() ? kForever
+                                                                : plan.end_of(node));
+    const std::optional<LogId> theirs = log.borrowed && host != nullptr ? host->find_same_log(log) : std::nullopt;
+    if (!theirs) continue;
+    const Tail& tail = host->logs[*theirs].tail;
+    const bool may_be_read = has_moved_since(plan, node, std::max(still_saving_since, tail.opened.in.sequence));
+    if (tail.is_final() || (reports.current(tail.head()) != nullptr && !may_be_read))
+      ends.back() = std::min(ends.back(), ceiling_of_feed(*host, *theirs, reports.of_run(host->run)));
+  }
+  return rounds_from_input(graph, ends);
+}
+
 // No node runs a round that is not due. That says something of a tail only if it has had no other schedule, and some
 // agent has run ever since it was opened, and so has carried the schedule on without a wall clock.
 Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, const Abandoned& tail,
@@ -77,7 +92,7 @@ Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, cons
   const auto is_witness = [&](const auto& machine) {
     return machine.second <= tail.opened_in && machine.first < plan.machines.size() && plan.machines[machine.first].up;
   };
-  if (!age || plan.options.clock.rate == 0 || tail.opened_in < plan.submitted_in.sequence ||
+  if (!age || plan.options.clock.rate == 0 || plan.options.guest || tail.opened_in < plan.submitted_in.sequence ||
       tail.opened_in <= plan.fenced_at || std::ranges::none_of(cluster.disturbed_at, is_witness))
     return kForever;
   const double rate = plan.options.clock.rate;
@@ -208,7 +223,7 @@ bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log) {
   if (graph.is_feed(log) || plan.unproven) return false;
   const ClockSettings& clock = plan.options.clock;
   return (clock.pacing == Pacing::barrier && !plan.ended() && !graph.feeds.empty()) ||
-         (clock.rate > 0 && !is_fed(graph, log));
+         (clock.rate > 0 && !plan.options.guest && !is_fed(graph, log));
 }
 
 bool needs_its_schedule(const Plan& plan, const Graph& graph, LogId log) {
@@ -252,14 +267,17 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
 }
 
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
-                     std::optional<Duration> schedule_age) {
+                     std::optional<Duration> schedule_age, const Plan* host) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
+  Sequence still_saving_since = std::numeric_limits<Sequence>::max();
   for (const LogLayout& log : plan.logs) {
     for (const Abandoned& tail : log.abandoned) {
-      if (may_still_save(plan, reports.cluster(), tail)) cut_off_from_input(plan, graph, tail);
+      if (!may_still_save(plan, reports.cluster(), tail)) continue;
+      cut_off_from_input(plan, graph, tail);
+      still_saving_since = std::min(still_saving_since, tail.opened_in);
     }
   }
-  const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
+  const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports, host, still_saving_since);
   // Two disks that have not been heard may know of a submission that asked for more.
   const Round from_orders = !reports.may_hide_epochs() && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
   // Their plans have then brought whatever tails they knew of.

@@ -18,7 +18,7 @@ bool is_fed(const Graph& graph, LogId log);
 // Lowers the ceilings of abandoned tails, and forgets those that have been passed. They must be in etcd's plan already:
 // only then is a current report sure to have been made after they were abandoned.
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
-                     std::optional<Duration> schedule_age);
+                     std::optional<Duration> schedule_age, const Plan* host);
 
 // Whether the run's present schedule or pacing may be all that could give a tail of this output a ceiling.
 bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log);

@@ -12,8 +12,9 @@ std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutSh
                                const Progress& progress) {
   std::vector<Round> seen = progress.furthest;
   const auto note = [&](NodeId node, Round rounds) { seen[node] = std::max(seen[node], rounds); };
+  const Round began = plan.options.guest ? plan.options.guest->from : 0;  // An empty output ends there.
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
-    note(graph.log(log).node, progress.logs[log].most());
+    if (progress.logs[log].most() > began) note(graph.log(log).node, progress.logs[log].most());
   }
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);

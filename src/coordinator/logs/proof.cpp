@@ -5,7 +5,9 @@
 namespace tidelock {
 namespace {
 
-bool takes_input(const Plan& plan, const Graph& graph) { return !graph.feeds.empty() && !plan.options.rerun; }
+bool takes_input(const Plan& plan, const Graph& graph) {
+  return graph.feeds.size() > (plan.options.guest ? plan.options.guest->feeds.size() : 0) && !plan.options.rerun;
+}
 
 bool has_more(const Holding* holding, const LogLayout& feed) {
   return holding != nullptr && std::ranges::any_of(holding->copies, [&](const EpochCopy& copy) {

@@ -15,6 +15,7 @@ struct Room {
   double unread_bytes = 0;          // Of the input that is there.
   double feed_bytes = 0;            // In each round.
   double output_bytes = 0;          // Likewise.
+  double all_bytes = 0;             // Likewise, of all its logs, whether or not they are trimmed.
   double owed_bytes = 0;            // For the output of the input that is there.
   double most_owed_bytes = 0;       // For all the output that will ever be kept.
   double input_to_come_bytes = 0;   // Before its feeds are trimmed as fast as they grow.
@@ -44,6 +45,7 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
     rounds_in_a_file = std::min(rounds_in_a_file, kFileBytes / plan.logs[feed].frame_bytes);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
+    if (layout.borrowed) continue;
     const Ensemble& ensemble = layout.tail.ensemble;
     const Round end = run.progress().committed(log);
     const double until_trimmed =
@@ -53,6 +55,7 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
     for (const Holder& holder : ensemble.holders()) {
       const double bytes = ensemble.code.shard_bytes(holder.shard, layout.frame_bytes);
       Room& room = rooms[holder.machine];
+      room.all_bytes += bytes;
       if (layout.is_feed) {
         room.feed_bytes += bytes;
         room.unread_bytes += bytes * rounds_between(run.progress().furthest[run.graph().log(log).node], end);
@@ -93,11 +96,30 @@ std::uint64_t room_elsewhere(const LogLayout& feed, const std::vector<std::uint6
   return roomiest[std::min<std::size_t>(feed.tail.ensemble.code.w, Code::kMirrors) - 1];
 }
 
+// A guest's logs stop short of what the other runs need. A retention that is far too long for the disks is no need.
+std::map<LogId, Round> guest_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
+                                    const std::vector<Room>& rooms, double shares) {
+  std::map<LogId, Round> limits;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (plan.logs[log].tail.state != TailState::open) continue;
+    auto fits = static_cast<double>(kForever);
+    for (const Member& member : plan.logs[log].tail.ensemble.members) {
+      if (!reports.free_bytes(member.machine)) continue;
+      const auto free_bytes = static_cast<double>(*reports.free_bytes(member.machine));
+      const Room& room = rooms[member.machine];
+      const double kept = kFileBytes + (room.of_others_bytes < 2 * free_bytes ? room.of_others_bytes : 0);
+      fits = std::min(fits, (free_bytes - kept) / (room.all_bytes * shares));
+    }
+    limits[log] = std::min(kForever, run.progress().committed(log) + static_cast<Round>(std::max(fits, 0.0)));
+  }
+  return limits;
+}
+
 }  // namespace
 
 RoomClaims claims_of(const Plan& plan, const RunSteering& run) {
   RoomClaims claims;
-  if (plan.state != RunState::running || plan.options.retain == kForever) return claims;
+  if (plan.state != RunState::running || plan.options.retain == kForever || plan.options.guest) return claims;
   for (const Room& room : rooms_of(plan, run))
     claims.push_back({room.most_owed_bytes + room.input_to_come_bytes, room.unread_bytes});
   return claims;
@@ -119,6 +141,7 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
   for (MachineId id = 0; id < rooms.size(); ++id) rooms[id].of_others_bytes = of_others[id].needed_bytes;
   // Every open run may be given the same room, and the figure is a moment old.
   const auto shares = static_cast<double>(reports.cluster().open.size() + 1);
+  if (plan.options.guest) return guest_limits(plan, run, reports, rooms, shares);
   const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
   const CutShape& shape = run.cuts().shape();
   // One sender may supply several feeds in step, so all that are connected go by the same front.
@@ -161,7 +184,7 @@ std::optional<double> seconds_of_room(const Plan& plan, const RunSteering& run, 
   for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
     for (const Member& member : plan.logs[feed].tail.ensemble.members) {
       const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
-      if (!free_bytes) continue;
+      if (!free_bytes || plan.logs[feed].borrowed) continue;
       const std::uint64_t most_free = std::max(*free_bytes, room_elsewhere(plan.logs[feed], roomiest));
       rounds.push_back(rooms[member.machine].rounds_within(static_cast<double>(most_free)));
     }

@@ -18,6 +18,7 @@ RoomClaims claims_of(const Plan& plan, const RunSteering& run);
 void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
 
 // By open feed: the round before which its head must stop for now. Also without a retention, which may yet be given.
+// A guest's outputs have one too.
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
                                    RoomClaims of_others);
 

@@ -89,15 +89,19 @@ void Lister::list_logs(const Progress& progress) {
 void Lister::list_checkpoints(const RunSteering& run) {
   const CutKeeper& cuts = run.cuts();
   const bool is_rerun = plan_.options.rerun.has_value();  // It can start again from its source.
+  const std::optional<Guest>& guest = plan_.options.guest;
   std::vector<bool> is_trimmed(cuts.shape().parts);
   for (LogId log = 0; log < plan_.logs.size(); ++log) {
-    if (plan_.logs[log].trimmed > 0 && !is_rerun) is_trimmed[cuts.shape().part[run.graph().log(log).node]] = true;
+    const LogLayout& layout = plan_.logs[log];
+    const Round first = !guest ? 0 : layout.is_feed ? guest->cut() : guest->from;
+    if (layout.trimmed > first && !is_rerun) is_trimmed[cuts.shape().part[run.graph().log(log).node]] = true;
   }
   const bool must_start = is_rerun ? plan_.halted && !plan_.ended() : plan_.halted || plan_.ended();
   const std::ptrdiff_t enough = copies_wanted(plan_, reports_);
   Whereabouts start;
   Whereabouts needed;
   for (PartId part = 0; part < cuts.shape().parts; ++part) {
+    if (guest && plan_.ended() && !cuts.usable(part)) continue;  // Its host has gone on without it.
     const bool is_stuck = must_start && !cuts.usable(part);
     Whereabouts& lack = is_stuck ? start : needed;
     if (is_stuck || (is_trimmed[part] && cuts.safe(part) == 0)) {

@@ -70,6 +70,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   keepers_.update(plan, reports);
   read_backs_ = copies_to_read_back(plan, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
+  if (ties.host_schedule != nullptr) schedule_.follow(*ties.host_schedule);
   if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
     feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
   }

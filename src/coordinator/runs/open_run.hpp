@@ -41,6 +41,7 @@ class OpenRun {
   RunSteering* steering() const { return steering_.get(); }
   Sequence fenced_at() const { return fenced_at_; }
   Duration age() const { return loop_.now() - opened_at_; }
+  const Schedule& schedule() const { return schedule_; }
   Duration schedule_age() const { return schedule_.age().value_or(0ns); }
   Duration feed_lag() const { return feed_lags_.longest(); }
   const Silences& silences() const { return silences_; }

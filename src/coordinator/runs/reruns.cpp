@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/runs/guests.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -9,15 +11,15 @@ constexpr Round kMostStretchesAhead = 16;
 constexpr std::uint64_t kBytesAhead = 64 * kMiB;  // Of one node's records.
 
 bool borrows_from(const Plan& plan, RunId run) {
-  const std::optional<Rerun>& rerun = plan.options.rerun;
-  return plan.borrows() && (rerun->source == run || rerun->feeds == run);
+  return plan.borrows() && std::ranges::count(plan.options.lenders(), run) > 0;
 }
 
 // Why the lender's feeds, or else its outputs, cannot give those rounds.
-std::string obstacle(const Plan& lender, bool feeds, Rounds rounds) {
+std::string obstacle(const Plan& lender, bool feeds, Rounds rounds, const std::optional<Guest>& guest = {}) {
   if (lender.state == RunState::deleted) return fmt::format("run {} has been deleted", lender.name);
   for (const LogLayout& log : lender.logs) {
-    if (log.is_feed != feeds) continue;
+    if (log.is_feed != feeds || (log.borrowed && lender.options.guest) || (guest && !guest->follows(log.name)))
+      continue;
     if (log.borrowed) return fmt::format("run {} does not have {}", lender.name, log.title());
     if (!log.keeps(rounds))
       return fmt::format("{} starts at round {}: earlier rounds were trimmed", log.title(), log.trimmed);
@@ -35,11 +37,20 @@ std::string other_history(const Plan& borrower, const Plan& feeds) {
       borrower.name, feeds.name);
 }
 
-std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds) {
+std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host) {
   if (std::string reason = other_history(source, feeds); !reason.empty()) return reason;
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
+  if (host != nullptr && feeds.options.guest) {
+    if (std::string reason = why_host_is_lost(feeds, *host); !reason.empty()) return reason;
+    if (std::string reason = obstacle(*host, true, {rerun.cut(), end}, feeds.options.guest); !reason.empty())
+      return reason;
+  }
   const std::string reason = obstacle(feeds, true, {rerun.cut(), end});
   return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}) : reason;
+}
+
+bool has_lenders(const Rerun& rerun, const Ties& ties) {
+  return ties.source != nullptr && ties.feeds != nullptr && (rerun.host == 0 || ties.host != nullptr);
 }
 
 }  // namespace
@@ -55,13 +66,14 @@ RoundSet held_rounds(const Plan& plan, const ClusterMap& map) {
 
 const Plan* borrower_of(RunId run, const ClusterMap& map) {
   const auto found = std::ranges::find_if(map.runs, [&](const auto& other) { return borrows_from(other.second, run); });
-  return found == map.runs.end() ? nullptr : &found->second;
+  return found == map.runs.end() ? guest_of(run, map) : &found->second;
 }
 
 // A replay needs no output, so where there are no feeds only its checkpoint shows that trimming has overtaken it.
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
   const Plan& source = map.runs.at(rerun.source);
-  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds)); !reason.empty()) return reason;
+  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host)); !reason.empty())
+    return reason;
   const StretchId id = rerun.cut() / source.stride;
   if (rerun.blank || rerun.cuts == source.first_cuts() || source.stretches_wanted().covers({id, id + 1})) return {};
   return fmt::format("run {} no longer has its checkpoint at round {}: it was trimmed", source.name, rerun.cut());
@@ -71,12 +83,13 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
   const Rerun& rerun = *plan.options.rerun;
   if (rerun.ends.size() != graph.nodes.size() || rerun.cuts.size() != shape.parts)
     return "the re-run was planned for another graph";
-  if (ties.source == nullptr || ties.feeds == nullptr) return {};
+  if (!has_lenders(rerun, ties)) return {};
   if (std::string reason = other_history(plan, *ties.feeds); !reason.empty() && !ties.feeds->unproven) return reason;
-  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds); !reason.empty()) return reason;
+  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host); !reason.empty()) return reason;
   for (const LogLayout& log : plan.logs) {
     const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;
-    if (log.borrowed && !lender.find_same_log(log))
+    const bool is_shared = log.is_feed && ties.host != nullptr && ties.host->find_same_log(log);
+    if (log.borrowed && !is_shared && !lender.find_same_log(log))
       return fmt::format("run {} has no {} with frames of that size", lender.name, log.title());
   }
   return {};
@@ -84,7 +97,7 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
 
 bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties) {
   if (!plan.ended()) return true;
-  return plan.is_replay_to_be_mended() && ties.source != nullptr && ties.feeds != nullptr && !ties.feeds->unproven &&
+  return plan.is_replay_to_be_mended() && has_lenders(*plan.options.rerun, ties) && !ties.feeds->unproven &&
          why_rerun_fails(plan, graph, shape, ties).empty();
 }
 

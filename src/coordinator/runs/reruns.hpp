@@ -8,7 +8,7 @@ namespace tidelock {
 
 // The rounds of a run that its pins, and the re-runs that are under way, need.
 RoundSet held_rounds(const Plan& plan, const ClusterMap& map);
-// One of those re-runs, or null.
+// One of those re-runs, or a guest that is under way, or null.
 const Plan* borrower_of(RunId run, const ClusterMap& map);
 
 // Each gives the reason, or nothing. The first is asked at its submission, for which its lenders must be open.

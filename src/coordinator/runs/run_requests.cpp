@@ -11,7 +11,9 @@ namespace {
 std::string why_not_resumed(const Request& request, const Plan& plan) {
   const auto purpose = [](const RunOptions& options) {
     const Rerun rerun = options.rerun.value_or(Rerun{});
-    return std::tuple(options.synthetic, options.replay, rerun.source, rerun.audit, rerun.span);
+    const Guest guest = options.guest.value_or(Guest{});
+    return std::tuple(options.synthetic, options.replay, rerun.source, rerun.audit, rerun.span, guest.host, guest.from,
+                      guest.lead, guest.feeds);
   };
   const bool same_feeds = purpose(plan.options) == purpose(request.options);
   const auto has_other_code = [](const RunOptions& options) { return options.rerun && options.rerun->other_code; };
@@ -49,8 +51,9 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     fresh = {{request.submission, RunState::idle, map.machines}, request.name, {}, request.graph, request.meaning};
     fresh.fenced_at = map.history.recovered_at;
     fresh.first_term = request.term;
-    if (request.options.rerun && map.runs.contains(request.options.rerun->feeds))
-      fresh.lender_stamp = map.runs.at(request.options.rerun->feeds).last_served();
+    const RunOptions& options = request.options;
+    if (const Plan* lender = map.find(options.rerun ? options.rerun->feeds : options.guest ? options.guest->host : 0))
+      fresh.lender_stamp = lender->last_served();
     // It may have been carried out before the recovery, on disks that have not been heard.
     fresh.unproven = map.history.has_lost_term(request.term);
     fresh.served.sequence = map.history.recovered_at;

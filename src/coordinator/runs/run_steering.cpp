@@ -6,6 +6,7 @@
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/evidence.hpp"
 #include "coordinator/logs/proof.hpp"
+#include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/schedule.hpp"
 #include "graph/drawing.hpp"
@@ -48,6 +49,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.has_started()) return;
   if (plan.options.rerun && !plan.ended()) borrow_earlier_input(plan, *graph_, cuts_.shape());
   progress_.update(plan, *graph_, cuts_.shape(), reports);
+  if (plan.options.guest) follow_host(plan, *graph_, ties, progress_);
   if (std::string reason = why_rate_is_too_low(plan.options.clock.rate, progress_.front());
       !reason.empty() && !plan.ended()) {
     plan.fail(std::move(reason));
@@ -57,12 +59,12 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   recall_saved(plan, reports, progress_);
   stretches_.update(plan, reports);
   const StretchKeeper* records = plan.options.rerun ? ties.stretches : &stretches_;
-  cuts_.set_has_input(!plan.options.rerun || can_borrow(plan, *graph_, cuts_.shape(), ties));
+  cuts_.set_has_input(has_input(plan, ties));
   cuts_.update(plan, reports, progress_, records != nullptr ? records->shelves() : std::vector<Shelf>{}, ties.cuts);
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
-  follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
+  follow_catch_up(plan, *graph_, reports, progress_, schedule_age, ties.host);
   shortages_.update(plan, reports, loop_.now());
   if (plan.computes() && !shortages_.hopeless().empty()) {
     if (plan.failed()) recomputation_.note_failed_replay();
@@ -82,12 +84,14 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
   if (plan.generation != generation) note_compared(plan, progress_);
   if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
-  if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
+  if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() || plan.unproven ? reports.all_in()
                                     : ties.may_trim && trimmer_.trim(plan, reports, ties.held, loop_.now()))
     plan.retained = cuts_.retained();
-  for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
+  for (LogLayout& log : plan.logs) {
+    if (!log.borrowed) log.pinned = log.pinned.within(ties.held);
+  }
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
   for (auto& [name, pin] : plan.pins) {
     if (stretches_.ready() && reports.none_missing())
@@ -122,17 +126,29 @@ void RunSteering::note_flagged(Plan& plan) {
   }
 }
 
-// A re-run waits for machines that are away, but not for a checkpoint that no disk has.
-void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties) {
+bool RunSteering::has_input(const Plan& plan, const Ties& ties) const {
+  if (plan.options.rerun) return can_borrow(plan, *graph_, cuts_.shape(), ties);
+  return !plan.options.guest || !plan.ended() || (ties.host != nullptr && why_host_is_lost(plan, *ties.host).empty());
+}
+
+// A run that borrows its input waits for machines that are away, but not for a checkpoint that no disk has.
+std::string RunSteering::why_it_has_no_start(const Plan& plan, const RunReports& reports, const Ties& ties) const {
   bool has_start = true;
   for (PartId part = 0; part < cuts_.shape().parts; ++part) has_start &= cuts_.usable(part).has_value();
-  const bool may_turn_up = ties.stretches == nullptr || !ties.stretches->ready() || !reports.none_missing();
-  if (has_start || may_turn_up || plan.ended() || !(plan.halted || cuts_.wants_rewind()))
-    return void(startless_since_.reset());
+  if (has_start || plan.ended() || !(plan.halted || cuts_.wants_rewind())) return {};
+  if (plan.options.guest)
+    return reports.all_in() ? why_guest_fell_out(plan, *graph_, cuts_, progress_, reports.none_missing()) : "";
+  if (ties.stretches == nullptr || !ties.stretches->ready() || !reports.none_missing()) return {};
+  return fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
+                     plan.options.rerun->cut());
+}
+
+void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties) {
+  std::string reason = why_it_has_no_start(plan, reports, ties);
+  if (reason.empty()) return startless_since_.reset();
   if (!startless_since_) startless_since_ = loop_.now();
-  if (loop_.now() - *startless_since_ < kStartPatience) return;
-  plan.fail(fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
-                        plan.options.rerun->cut()));
+  if (loop_.now() - *startless_since_ >= (plan.options.guest ? kHolderGrace : kStartPatience))
+    plan.fail(std::move(reason));
 }
 
 KeptCheckpoints RunSteering::kept(const Plan& plan) const {
@@ -181,8 +197,9 @@ void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
   }
   pace_.note(loop_.now(), started && last < plan.options.rounds ? std::optional(last) : std::nullopt,
              plan.report_period());
-  accusations_ =
-      plan.state == RunState::running ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
+  // To set a machine aside for a guest would cost its host a rewind.
+  const bool may_accuse = plan.state == RunState::running && !plan.options.guest;
+  accusations_ = may_accuse ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
 }
 
 bool RunSteering::is_winding_up(const Plan& plan) const {
@@ -259,6 +276,7 @@ void RunSteering::start(Plan& plan, const RunReports& reports) {
   plan.enter(RunState::running);
   retain_first_checkpoint(plan, cuts_.shape());
   if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
+  if (plan.options.guest) share_feeds(plan, *graph_, cuts_.shape());
   if (!plan.options.replay) return;
 
   // As far as the logs are concerned, the rounds before a replay's checkpoint have been trimmed.

@@ -13,6 +13,7 @@
 #include "coordinator/nodes/restarts.hpp"
 #include "coordinator/nodes/shortages.hpp"
 #include "coordinator/nodes/suspects.hpp"
+#include "coordinator/runs/schedule.hpp"
 
 namespace tidelock {
 
@@ -26,6 +27,11 @@ struct Ties {
   const StretchKeeper* stretches = nullptr;
   const Plan* source = nullptr;
   const CutKeeper* cuts = nullptr;
+  // Likewise for a guest. The first is also for its re-runs.
+  const Plan* host = nullptr;
+  const Progress* host_progress = nullptr;
+  const Schedule* host_schedule = nullptr;
+  std::vector<const Plan*> forks_of_host;
 };
 
 class RunSteering {
@@ -81,6 +87,8 @@ class RunSteering {
   Remedy remedy_for(const Plan& plan, const RunReports& reports, LogId log);
   bool finished(const Plan& plan);
   void note_flagged(Plan& plan);
+  bool has_input(const Plan& plan, const Ties& ties) const;
+  std::string why_it_has_no_start(const Plan& plan, const RunReports& reports, const Ties& ties) const;
   void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
 
   Loop& loop_;

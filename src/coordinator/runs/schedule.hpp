@@ -20,6 +20,10 @@ class Schedule {
   void hear(const Report& report, const ScheduleReport& told);
   // `furthest` is the latest round that any node is known to have reached.
   void update(const Plan& plan, bool calling_roll, Round furthest);
+  // A guest's is its host's, once their plans agree.
+  void follow(const Schedule& host) {
+    if (host.date_ns_ == date_ns_) std::tie(origin_, settled_) = std::tie(host.origin_, host.settled_);
+  }
   // Since round 0 was due. Nothing until that is known.
   std::optional<Duration> age() const;
   // The same, but only once every machine has had its say.

@@ -79,7 +79,7 @@ LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, cons
   entry.epoch = run.progress().logs[log].epoch;
   entry.pinned = layout.pinned;
   entry.flagged = run.progress().logs[log].flagged;
-  if (layout.borrowed && layout.is_feed) entry.committed = plan.end_of(entry.node);
+  if (plan.options.rerun && layout.is_feed) entry.committed = plan.end_of(entry.node);
   std::tie(entry.no_copy, entry.one_copy, entry.one_copy_segments) =
       std::tie(count.no_copy, count.one_copy, count.one_copy_segments);
   return entry;
@@ -329,11 +329,12 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     } else if (reports.seats().racks() == 2 && in_service > 2 && status.logs.back().machines.size() == 2) {
       status.problems.push_back(plan.logs[log].title() + " has two copies of its three, since only two racks are up");
     }
-    status.logs.back().awaits_graph =
-        plan.logs[log].is_feed && run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
+    status.logs.back().awaits_graph = run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
     if (status.logs.back().awaits_graph)
-      status.problems.push_back(plan.logs[log].title() +
-                                " waits for the graph to read it, since its disks are nearly full");
+      status.problems.push_back(
+          plan.logs[log].title() +
+          (plan.options.guest ? " waits, since the room that is left on its disks is kept for the runs that record"
+                              : " waits for the graph to read it, since its disks are nearly full"));
     status.logs.back().is_silent = run.silences().is_silent(log);
     status.logs.back().trimmed = run.trimmed(plan, log);
     if (plan.expects_more(log) && awaits_machines(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
@@ -370,6 +371,13 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.checkpoint = kForever;
   for (PartId part = 0; part < cuts.shape().parts; ++part)
     status.checkpoint = std::min(status.checkpoint, cuts.safe(part));
+}
+
+void describe_shared_feeds(const Plan& guest, const Plan& host, Status& status) {
+  for (LogId log = 0; log < status.logs.size(); ++log) {
+    const std::optional<LogId> theirs = guest.logs[log].borrowed ? host.find_same_log(guest.logs[log]) : std::nullopt;
+    if (theirs) status.logs[log].machines = host.logs[*theirs].tail.ensemble.machines();
+  }
 }
 
 // An operator who waits for an empty list before replacing the next disk must be waiting for these too.

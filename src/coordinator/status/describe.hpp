@@ -10,6 +10,7 @@ namespace tidelock {
 void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, const RunNeeds& needs,
                   Status& status);
 // Adds the problems of all runs but the one that the status is about.
+void describe_shared_feeds(const Plan& guest, const Plan& host, Status& status);
 void describe_other_runs(const std::vector<RunNeeds>& runs, Status& status);
 // What a machine is needed for, such as "feed dish of run dusk".
 std::string describe(const Reliance& reliance, bool is_up);

@@ -116,7 +116,7 @@ class FolderSurvey {
     std::tie(entry.name, entry.is_feed, entry.node, entry.trimmed, entry.pinned) =
         std::tie(layout.name, layout.is_feed, node, layout.trimmed, layout.pinned);
     if (plan_.flagged.contains(log)) entry.flagged = std::max(entry.flagged, plan_.flagged.at(log).total);
-    if (layout.borrowed && layout.is_feed) entry.committed = plan_.end_of(node);
+    if (plan_.options.rerun && layout.is_feed) entry.committed = plan_.end_of(node);
     if (layout.borrowed) return;
 
     const StoredLog stored(dir_, plan_, log);
@@ -185,9 +185,9 @@ class FolderSurvey {
     return std::ranges::all_of(nodes, [&](NodeId id) { return copies.contains(id) && copies.at(id).size() >= enough; });
   }
 
-  // Those that stand in for trimmed input. A re-run can start again from its source.
+  // Those that stand in for trimmed input. A re-run can start again from its source, and a guest from its host.
   void check_checkpoints() {
-    if (plan_.options.rerun) return;
+    if (plan_.options.rerun || (plan_.options.guest && plan_.trimmed_under == kForever)) return;
     const CutShape shape = cut_shape(*graph_);
     std::map<PartId, Round> trimmed;  // The furthest, of its feeds.
     for (LogId log = 0; log < plan_.logs.size(); ++log) {

@@ -1,0 +1,165 @@
+// Voltages for a trigger. They come from the feeds' logs, so no graph is waited for.
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "cli/archive/archive_options.hpp"
+#include "cli/command.hpp"
+#include "cli/common/any_cluster.hpp"
+#include "cli/common/span_options.hpp"
+#include "linux/cluster/cluster_reader.hpp"
+#include "radio/cli/vdif_flags.hpp"
+#include "radio/correlator/correlator.hpp"
+#include "radio/correlator/layout.hpp"
+#include "radio/vdif/vdif_writer.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  ClusterOptions cluster;
+  std::string folder;
+  SpanOptions span;
+  std::vector<std::string> antennas;
+  bool unpin = false;
+};
+
+struct Antenna {
+  std::string name;
+  RunId run = 0;  // That logs it.
+  radio::VdifWriter writer;
+};
+
+std::vector<Antenna> choose_antennas(const Options& options, const Plan& plan, const Graph& graph) {
+  const auto correlator = radio::Correlator::in(graph);
+  const std::vector<std::string> names = correlator.input_names();
+  std::set<std::size_t> chosen;
+  for (const std::string& name : options.antennas) {
+    for (const std::size_t input : radio::inputs_named(names, name)) chosen.insert(input);
+  }
+  const radio::VdifOptions stream = VdifFlags{}.resolve(graph, 0, 0);
+  radio::VdifHeader first = radio::VdifHeader::at(correlator.observation.start);
+  first.format.parts = correlator.real ? 1 : 2;
+  std::vector<Antenna> antennas;
+  for (std::size_t input = 0; input < names.size(); ++input) {
+    if (!chosen.empty() && !chosen.contains(input)) continue;
+    const auto feed = std::ranges::find(graph.feeds, names[input], &LogSpec::name);
+    if (feed == graph.feeds.end()) throw BadInput(names[input] + " is simulated, so its voltages are not logged");
+    const std::optional<Guest>& guest = plan.options.guest;
+    first.format.station = input;
+    antennas.push_back({feed->name,
+                        guest && guest->follows(feed->name) ? guest->host : plan.run,
+                        {first, stream.sample_rate * first.format.parts, feed->frame_bytes}});
+  }
+  return antennas;
+}
+
+void prepare_folder(const fs::path& folder) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (file.extension() == ".vdif") throw BadInput(folder.string() + " has VDIF files already; choose a new folder");
+  }
+}
+
+void check_it_has(const Status& run, const std::vector<Antenna>& antennas, Round end) {
+  for (const Antenna& antenna : antennas) {
+    const auto feed = std::ranges::find(run.logs, antenna.name, &LogStatus::name);
+    if (antenna.run != run.run || is_under_way(run.state) || feed == run.logs.end() || feed->committed >= end) continue;
+    throw BadInput(
+        fmt::format("run {} has ended, and has {} only up to round {}", run.name, feed->name, feed->committed));
+  }
+}
+
+// False if it must begin again.
+bool write_file(const ClusterLocation& cluster, Antenna& antenna, Rounds span, const fs::path& path) {
+  const Fd file(or_fail(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), "make " + path.string()));
+  ClusterReader reader(cluster, antenna.name, true, span, true);
+  std::vector<std::byte> bytes;
+  while (const std::optional<Frames> frames = reader.next()) {
+    for (bytes.clear(); span.first < frames->end(); ++span.first) {
+      if (!antenna.writer.write(span.first, frames->at(span.first), bytes)) return false;
+    }
+    write_fully(file.get(), bytes);
+  }
+  if (!span.empty()) throw Failure(fmt::format("feed {} has ended at round {}", antenna.name, span.first));
+  or_fail(fdatasync(file.get()), "sync " + path.string());
+  return true;
+}
+
+// The files get their names only when all are whole.
+void write_files(const Options& options, std::vector<Antenna>& antennas, const std::map<RunId, std::string>& runs,
+                 Rounds span) {
+  constexpr std::size_t kMostAtOnce = 16;
+  const auto path_of = [&](const Antenna& antenna, const char* ending) {
+    return fs::path(options.folder) / (antenna.name + ending);
+  };
+  all_cores(std::min(antennas.size(), kMostAtOnce))(antennas.size(), [&](std::size_t i) {
+    ClusterLocation cluster = options.cluster;
+    cluster.run = {runs.at(antennas[i].run), antennas[i].run};
+    while (!write_file(cluster, antennas[i], span, path_of(antennas[i], ".part"))) continue;
+  });
+  std::uint64_t lone_flags = 0;
+  for (const Antenna& antenna : antennas) {
+    fs::rename(path_of(antenna, ".part"), path_of(antenna, ".vdif"));
+    lone_flags += antenna.writer.lone_flags();
+  }
+  or_fail(fsync(Fd(open(options.folder.c_str(), O_RDONLY | O_CLOEXEC)).get()), "sync " + options.folder);
+  if (lone_flags > 0)
+    fmt::print(stderr, "{} flagged values are too scattered for VDIF to flag, and have the lowest code\n", lone_flags);
+}
+
+int dump(const Options& options) {
+  AnyCluster cluster(options.cluster);
+  ClientSession& session = cluster.ready_session();
+  session.run_status();  // It refuses a run that there is not.
+  session.await_observation();
+  const Graph graph = session.graph();
+  const auto [from, to] = options.span.resolve(session.view().plan(), graph);
+  const Rounds span{from.value_or(0), to.value_or(0)};
+  if (span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
+  std::vector<Antenna> antennas = choose_antennas(options, session.view().plan(), graph);
+  prepare_folder(options.folder);
+
+  const std::string pin = fmt::format("dump-{}-{}", span.first, span.end);
+  std::map<RunId, std::string> runs;
+  for (const Antenna& antenna : antennas) {
+    if (runs.contains(antenna.run)) continue;
+    check_it_has(session.ask({.run = antenna.run, .links_of = kNoLinks}), antennas, span.end);
+    runs[antenna.run] = session.ask({.verb = Verb::pin, .run = antenna.run, .name = pin, .span = span}).name;
+  }
+  write_files(options, antennas, runs, span);
+  fmt::print(stderr, "rounds {} up to {} of {} inputs are in {}\n", span.first, span.end, antennas.size(),
+             options.folder);
+  for (const auto& [run, name] : runs) {
+    if (options.unpin) {
+      session.ask({.verb = Verb::unpin, .run = run, .name = pin});
+    } else {
+      fmt::print(stderr, "they stay in the cluster too, until `tidelock unpin --run {} {}`\n", name, pin);
+    }
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("folder", options->folder, "For the files, one for each input")->required();
+  options->cluster.add_to(app);
+  options->span.add_to(app);
+  for (const char* option : {"--from", "--to"}) app.get_option(option)->required();
+  app.add_option("--antennas", options->antennas, "Only these antennas or inputs")
+      ->type_name("NAME[,NAME]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_flag("--unpin", options->unpin, "Let the cluster trim the span once the files are written");
+  app.footer("It waits for rounds that are still to come. `tidelock feed --vdif` makes the same frames of a file.");
+  return [options] { return dump(*options); };
+}
+
+const Command kCommand(Group::radio, "dump", "Pin a span of the antennas' voltages, and write it as VDIF", define);
+
+}  // namespace
+}  // namespace tidelock::cli

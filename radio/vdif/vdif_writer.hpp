@@ -1,0 +1,34 @@
+// Turns an antenna's feed into VDIF of 8 bits, from which a VdifConverter makes the same feed again.
+//
+// VDIF can flag only whole frames, and all of a file's have one size. So they must be short enough for every gap in the
+// feed to be whole frames, which shows only on the way.
+#pragma once
+
+#include <vector>
+
+#include "radio/vdif/vdif_header.hpp"
+
+namespace tidelock::radio {
+
+class VdifWriter {
+ public:
+  // `first` is the header of round 0, with its station and parts. Throws BadInput.
+  VdifWriter(VdifHeader first, std::uint64_t second_bytes, std::uint64_t round_bytes);
+
+  // Appends the frames of a round. False if it needs shorter frames: all that it has written must then be written
+  // again.
+  [[nodiscard]] bool write(std::uint64_t round, ByteView values, std::vector<std::byte>& file);
+  // Flagged values in gaps that no frame could be short enough for. They have code 0, and so pass for clipped.
+  std::uint64_t lone_flags() const { return lone_flags_; }
+
+ private:
+  bool is_possible(std::uint64_t payload_bytes) const;
+  std::uint64_t payload_for(ByteView values) const;
+
+  VdifHeader first_;
+  std::uint64_t second_bytes_;
+  std::uint64_t payload_bytes_;
+  std::uint64_t lone_flags_ = 0;
+};
+
+}  // namespace tidelock::radio

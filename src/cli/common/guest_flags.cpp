@@ -1,0 +1,103 @@
+#include "cli/common/guest_flags.hpp"
+
+#include <fmt/format.h>
+
+#include "client/guest_planner.hpp"
+#include "linux/cluster/client_session.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+constexpr std::string_view kNow = "now";
+
+bool is_time(const std::string& text) { return text != kNow && text.find_first_not_of("0123456789") != text.npos; }
+
+// A round is one of the outputs. A time is when the input was sampled, and its results may come later.
+Rounds output_rounds(const SpanOptions& span, const Graph& graph, const Plan& host, const Graph& hosts_graph,
+                     Round now) {
+  const auto parse = [&](const std::string& text, Round otherwise) {
+    return text.empty() ? otherwise : text == kNow ? now : parse_round(text, host, hosts_graph, true);
+  };
+  const Rounds given{parse(span.from, 0), parse(span.to, kForever)};
+  if (given.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", given.first, given.end));
+  Rounds results = given;
+  for (const Instrument* instrument : Instrument::all()) results = instrument->output_rounds(graph, results);
+  return {is_time(span.from) ? results.first : given.first, is_time(span.to) ? results.end : given.end};
+}
+
+Round logged_by_now(const Status& host, const Guest& guest) {
+  Round end = 0;
+  for (const LogStatus& log : host.logs) {
+    if (log.is_feed && guest.follows(log.name)) end = std::max(end, log.committed);
+  }
+  return end;
+}
+
+std::optional<Round> where_it_began(ClientSession& session, const std::string& name) {
+  const std::vector<RunSummary> runs = session.ask({Verb::list}).runs;
+  const auto named = std::ranges::find(runs, name, &RunSummary::name);
+  if (named == runs.end()) return std::nullopt;
+  const std::optional<Guest> guest = session.ask({.run = named->run, .links_of = kNoLinks}).options.guest;
+  return guest ? std::optional(guest->from) : std::nullopt;
+}
+
+// A name may have been mistyped, and the run would then wait in silence.
+void name_unfed_inputs(const Graph& graph, const RunOptions& options) {
+  std::vector<std::string> names;
+  for (LogId log = 0; graph.is_feed(log) && !options.synthetic; ++log) {
+    const LogSpec& feed = graph.log(log);
+    if (!options.guest->follows(feed.name) && !options.sources.contains(log) && !graph.nodes[feed.node].is_attended())
+      names.push_back(feed.name);
+  }
+  if (names.empty()) return;
+  fmt::print(stderr, "run {} lacks {}, which this run must be fed itself, from round {}\n", options.guest->host_name,
+             first_few(names), options.guest->cut());
+}
+
+}  // namespace
+
+void GuestFlags::add_to(CLI::App& app) {
+  auto* feeds_of = app.add_option("--feeds-of", host, "Follow that run's feeds of the same names, and its schedule")
+                       ->type_name("RUN")
+                       ->check([](const std::string& name) { return name.empty() ? "name a run" : ""; });
+  app.add_option("--from", span.from, "Begin at this round of that run, or with what was sampled at this time")
+      ->type_name("R|UTC|now")
+      ->needs(feeds_of);
+  app.add_option("--to", span.to, "End before this round, or with what was sampled before this time")
+      ->type_name("R|UTC|now")
+      ->excludes("--rounds");
+}
+
+void GuestFlags::resolve(const ClusterLocation& cluster, const Graph& graph, const std::string& name,
+                         RunOptions& options) const {
+  if (host.empty()) {
+    if (span.to == kNow) throw BadInput("--to now needs --feeds-of");
+    if (is_time(span.to) && !start_time_of(graph))
+      throw BadInput("the graph has no `start`, so it cannot end at a time; give --rounds");
+    if (!span.to.empty()) options.rounds = output_rounds(span, graph, {.name = name}, graph, 0).end;
+    return;
+  }
+  ClusterLocation location = cluster;
+  location.run = {host};
+  ClientSession session(location.resolve());
+  session.run_status();  // It refuses a run that there is not.
+  session.await_observation();
+  const Graph hosts_graph = session.graph();
+  Guest& guest = options.guest.emplace(plan_guest(graph, session.view().plan(), hosts_graph));
+  for (const Instrument* instrument : Instrument::all()) instrument->check_host(graph, hosts_graph);
+
+  const Status status = session.run_status();
+  const Rounds rounds = output_rounds(span, graph, session.view().plan(), hosts_graph, logged_by_now(status, guest));
+  guest.from = rounds.first;
+  if (span.from.empty() || span.from == kNow) guest.from = where_it_began(session, name).value_or(rounds.first);
+  if (!span.to.empty()) options.rounds = rounds.end;
+  if (options.rounds <= guest.from) {
+    throw BadInput(fmt::format("it would begin at round {}, and end at {}; rounds are counted as in run {}", guest.from,
+                               options.rounds, host));
+  }
+  options.clock.rate = status.options.clock.rate;
+  std::erase_if(options.sources, [&](const auto& source) { return guest.follows(graph.log(source.first).name); });
+  name_unfed_inputs(graph, options);
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,34 @@
+// `--feeds-of`, `--from` and `--to`: whose feeds a new run follows, and where it begins and ends.
+#pragma once
+
+#include "cli/common/cluster_options.hpp"
+#include "cli/common/span_options.hpp"
+
+namespace tidelock::cli {
+
+// What a family of stages knows of its graphs. Like a command, each registers itself with a namespace-scope object.
+struct Instrument {
+  using CheckHost = void (*)(const Graph& graph, const Graph& host);    // Throws BadInput if they differ on the input.
+  using OutputRounds = Rounds (*)(const Graph& graph, Rounds sampled);  // Those that have the results of that input.
+
+  Instrument(CheckHost check, OutputRounds rounds) : check_host(check), output_rounds(rounds) { all().push_back(this); }
+  static std::vector<const Instrument*>& all() {
+    static std::vector<const Instrument*> instruments;
+    return instruments;
+  }
+
+  CheckHost check_host;
+  OutputRounds output_rounds;
+};
+
+// Must stay where it is from add_to() until the options are parsed.
+struct GuestFlags {
+  std::string host;
+  SpanOptions span;
+
+  void add_to(CLI::App& app);  // After the run's options.
+  // Completes the options of the run of that name. Throws BadInput.
+  void resolve(const ClusterLocation& cluster, const Graph& graph, const std::string& name, RunOptions& options) const;
+};
+
+}  // namespace tidelock::cli

@@ -1,0 +1,116 @@
+#include "coordinator/runs/guests.hpp"
+
+#include <fmt/format.h>
+
+#include <unordered_map>
+
+namespace tidelock {
+namespace {
+
+constexpr Position kNoVersion{kForever, 0};  // No plan follows from it.
+
+// Calls visit(the guest's log, the host's).
+void for_each_shared_feed(const Plan& plan, const Plan& host, const auto& visit) {
+  std::unordered_map<std::string_view, LogId> theirs;
+  for (LogId log = 0; log < host.logs.size() && host.logs[log].is_feed; ++log) theirs[host.logs[log].name] = log;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const auto found = theirs.find(plan.logs[log].name);
+    if (plan.logs[log].borrowed && found != theirs.end()) visit(log, found->second);
+  }
+}
+
+// Nothing says which version's rounds the guest has read, so it goes on with neither.
+bool has_changed_history(const Plan& plan, const Ties& ties) {
+  const auto left_since = [&](const Plan* fork) { return fork->seen.includes(plan.lender_stamp); };
+  return ties.host->switched_at > plan.lender_stamp.sequence || std::ranges::any_of(ties.forks_of_host, left_since);
+}
+
+void follow_schedule(Plan& plan, const Plan& host) {
+  if (plan.ended() || host.origin_unix_ns == 0) return;
+  if (std::exchange(plan.options.clock.rate, host.options.clock.rate) != host.options.clock.rate) plan.halt();
+  plan.origin_unix_ns = host.origin_unix_ns;
+}
+
+// A pin of the host may hold all that is left of the guest's span.
+void follow_trimming(LogLayout& log, const LogLayout& theirs, Rounds span) {
+  const RoundSet kept = theirs.kept(span);
+  const Round first = kept.end() == span.end ? kept.runs().back().first : std::min(theirs.trimmed, span.end);
+  log.trimmed = log.tail.first = std::max(log.trimmed, first);
+  log.pinned = kept.within(Rounds{0, log.trimmed});
+}
+
+}  // namespace
+
+const Plan* guest_of(RunId host, const ClusterMap& map) {
+  for (const auto& [run, plan] : map.runs) {
+    if (plan.options.guest && plan.options.guest->host == host && (plan.under_way() || plan.computes())) return &plan;
+  }
+  return nullptr;
+}
+
+std::string why_guest_is_refused(const RunOptions& options, const Plan& host, bool is_resumed) {
+  const Guest& guest = *options.guest;
+  if (!options.is_original() || options.rounds <= guest.from) return "a guest needs at least one round of its own";
+  if (host.state == RunState::deleted) return fmt::format("run {} has been deleted", guest.host_name);
+  std::size_t found = 0;
+  for (const LogLayout& log : host.logs) {
+    if (!log.is_feed || log.borrowed || !guest.follows(log.name)) continue;
+    ++found;
+    if (is_resumed || log.keeps({guest.cut(), options.rounds})) continue;
+    return fmt::format("{} of run {} starts at round {}: earlier rounds were trimmed; give --from now, or {} or later",
+                       log.title(), host.name, log.trimmed, log.trimmed + guest.lead);
+  }
+  return found == guest.feeds.size() ? "" : fmt::format("run {} lacks some of those feeds", host.name);
+}
+
+std::string why_host_is_lost(const Plan& plan, const Plan& host) {
+  const std::string& name = plan.options.guest->host_name;
+  if (host.state == RunState::deleted) return fmt::format("run {} has been deleted", name);
+  if (host.seen.includes(plan.lender_stamp) || (host.unproven && plan.lender_stamp != kNoVersion)) return {};
+  return fmt::format("since a recovery, run {} may have other input than run {} has read; see `tidelock runs`", name,
+                     plan.name);
+}
+
+void share_feeds(Plan& plan, const Graph& graph, const CutShape& shape) {
+  const Guest& guest = *plan.options.guest;
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    LogLayout& log = plan.logs[id];
+    log.borrowed = log.is_feed && guest.follows(log.name);
+    log.trimmed = log.tail.first =
+        std::max(shape.round_at(graph.log(id).node, guest.cut()), log.is_feed ? 0 : guest.from);
+  }
+}
+
+void follow_host(Plan& plan, const Graph& graph, const Ties& ties, Progress& progress) {
+  if (ties.host == nullptr) return;
+  const Plan& host = *ties.host;
+  const Rounds span{plan.options.guest->cut(), plan.most_rounds};
+  bool is_astray = has_changed_history(plan, ties);
+  follow_schedule(plan, host);
+  for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
+    follow_trimming(plan.logs[log], host.logs[theirs], span);
+    const Tail& tail = host.logs[theirs].tail;
+    is_astray |= tail.is_final() && progress.furthest[graph.log(log).node] > std::max(tail.first, span.first);
+    if (ties.host_progress != nullptr && theirs < ties.host_progress->logs.size())
+      progress.logs[log].committed = std::max(progress.committed(log), ties.host_progress->committed(theirs));
+  });
+  if (is_astray && !host.unproven) plan.lender_stamp = kNoVersion;
+  if (std::string reason = why_host_is_lost(plan, host); !reason.empty() && !plan.ended()) plan.fail(std::move(reason));
+}
+
+std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,
+                               bool none_missing) {
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    const NodeId node = graph.log(feed).node;
+    if (!log.borrowed || log.trimmed <= plan.options.guest->cut() || cuts.usable(cuts.shape().part[node])) continue;
+    if (!none_missing && log.trimmed <= progress.furthest[node]) continue;
+    return fmt::format(
+        "it has fallen out of the retention of run {}: {} starts at round {}, after its last checkpoint; submit it "
+        "under another --name, with --from now",
+        plan.options.guest->host_name, log.title(), log.trimmed);
+  }
+  return {};
+}
+
+}  // namespace tidelock

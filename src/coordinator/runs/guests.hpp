@@ -1,0 +1,25 @@
+// What sets a guest's steering apart from any other run's. All of it reads the host's plan, and none of it changes
+// that.
+#pragma once
+
+#include "coordinator/runs/run_steering.hpp"
+
+namespace tidelock {
+
+// One that is under way, or null.
+const Plan* guest_of(RunId host, const ClusterMap& map);
+
+// Each gives the reason, or nothing. A guest that is resumed may have a checkpoint in place of its first input.
+std::string why_guest_is_refused(const RunOptions& options, const Plan& host, bool is_resumed);
+std::string why_host_is_lost(const Plan& plan, const Plan& host);
+
+// Makes the logs of a guest that has just started begin where it does.
+void share_feeds(Plan& plan, const Graph& graph, const CutShape& shape);
+// Gives the guest its host's schedule, and notes which rounds of the shared feeds there still are. So its checkpoints
+// are judged just as if it had trimmed them itself. Fails it if the host is lost.
+void follow_host(Plan& plan, const Graph& graph, const Ties& ties, Progress& progress);
+// For a guest with no checkpoint to go on from. Nothing while a machine that is away may have one.
+std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,
+                               bool none_missing);
+
+}  // namespace tidelock
