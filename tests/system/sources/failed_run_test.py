@@ -71,6 +71,14 @@ class FailedRun(Nights):
         logged = self.call("read", "--feed", "antenna", "--follow", "--from", first, "--to", end)
         self.assertTrue(logged == counted(first, end))
 
+    def test_a_replay_takes_all_that_it_has_logged(self):
+        self.fail_the_graph()
+        self.call("stop")
+        self.graph.write_text(f'defaults.frame = {FRAME}\nnode = [{{ name = "dish", stage = "input" }}]\n'
+                              'output = [{ name = "out", from = "dish" }]')
+        self.call("replay", "--name", "again", "--graph", self.graph)
+        self.assertTrue(self.call("read", "out", "--run", "again") == counted(0, 1000))
+
     def test_it_logs_through_the_loss_of_a_machine_and_of_etcd_until_it_is_stopped(self):
         self.fail_the_graph()
         head = self.antenna()["machines"][0]
