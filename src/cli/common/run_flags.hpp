@@ -47,8 +47,8 @@ struct RunFlags {
         ->check(CLI::Range(Round{1}, kLongestStride));
   }
 
-  // Warns of a run that would outlast its graph. Throws BadInput.
-  RunOptions resolve(const Graph& graph) const {
+  // Warns of a run that would outlast its graph, once `amend` has had its say. Throws BadInput.
+  RunOptions resolve(const Graph& graph, const std::function<void(RunOptions&)>& amend = nullptr) const {
     RunOptions resolved = options;
     resolved.sources = graph.sources;
     double& per_s = resolved.clock.rate;
@@ -56,6 +56,7 @@ struct RunFlags {
     if (!rate.empty() && rate != "max" && !(CLI::detail::lexical_cast(rate, per_s) && per_s > 0 && per_s < 1e12)) {
       throw BadInput("--rate must be a positive number of rounds per second, or max");
     }
+    if (amend) amend(resolved);
     if (const auto expiry = expiry_of(graph, resolved.rounds)) fmt::print(stderr, "{}\n", expiry->warning);
     return resolved;
   }

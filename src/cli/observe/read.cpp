@@ -43,7 +43,7 @@ Rounds resolve(const SpanOptions& span, ClusterLocation& cluster) {
     cluster.run = {run->plan().name, run->plan().run};
   }
   const auto [from, to] = run ? span.resolve(run->plan(), run->graph()) : span.resolve({}, {});
-  return {from.value_or(0), to.value_or(kForever)};
+  return {from.value_or(ClusterReader::kItsStart), to.value_or(kForever)};
 }
 
 Action define(CLI::App& app) {

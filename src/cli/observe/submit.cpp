@@ -24,8 +24,15 @@ struct Options {
   bool json = false;
 };
 
+void add_host_and_span(const Options& options, const Graph& graph, const std::string& name, RunOptions& run) {
+  const double rate = run.clock.rate;
+  options.guest.resolve(options.cluster, graph, name_of_run(name, graph), run);
+  if (!options.run.rate.empty() && run.clock.rate != rate)
+    fmt::print(stderr, "it keeps to the schedule of run {}, and not to --rate\n", options.guest.host);
+}
+
 // With the very code that it ran, and whichever of its options are not given anew.
-std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
+std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::string& name) {
   ClusterLocation location = options.cluster;
   location.run = {options.like};
   ClientSession session(location.resolve());
@@ -42,20 +49,22 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
                "new one\n",
                options.like);
   }
-  RunOptions run = options.run.resolve(graph);
-  if (options.run.rate.empty()) run.clock.rate = old.clock.rate;
-  if (run.retain == kForever) run.retain = old.retain;
-  if (run.stride == 0) run.stride = old.stride;
-  if (!run.synthetic) run.synthetic = old.synthetic;
-  run.sources = session.view().plan().options.sources;
-  run.fixed_heads |= old.fixed_heads;
-  return {graph, run};
+  const auto amend = [&](RunOptions& run) {
+    if (options.run.rate.empty()) run.clock.rate = old.clock.rate;
+    if (run.retain == kForever) run.retain = old.retain;
+    if (run.stride == 0) run.stride = old.stride;
+    if (!run.synthetic) run.synthetic = old.synthetic;
+    run.sources = session.view().plan().options.sources;
+    run.fixed_heads |= old.fixed_heads;
+    add_host_and_span(options, graph, name, run);
+  };
+  return {graph, options.run.resolve(graph, amend)};
 }
 
-std::pair<Graph, RunOptions> graph_from_file(const Options& options) {
+std::pair<Graph, RunOptions> graph_from_file(const Options& options, const std::string& name) {
   Graph graph = load_graph(options.graph).graph;
   remember_code(graph);  // Unlike that of --like, it has not come from the cluster.
-  return {graph, options.run.resolve(graph)};
+  return {graph, options.run.resolve(graph, [&](RunOptions& run) { add_host_and_span(options, graph, name, run); })};
 }
 
 void warn_if_too_slow(const Graph& graph, const Status& status) {
@@ -74,11 +83,7 @@ int submit(const Options& options) {
   if (!options.cluster.run.name.empty() && options.cluster.run.name != name)
     throw BadInput("--name and --run name different runs; give only one of them");
   if (options.graph.empty() && options.like.empty()) throw BadInput("give a graph file, or --like RUN");
-  auto [graph, run] = options.like.empty() ? graph_from_file(options) : copy_of_run(options);
-  const double rate = run.clock.rate;
-  options.guest.resolve(options.cluster, graph, name_of_run(name, graph), run);
-  if (!options.run.rate.empty() && run.clock.rate != rate)
-    fmt::print(stderr, "it keeps to the schedule of run {}, and not to --rate\n", options.guest.host);
+  const auto [graph, run] = options.like.empty() ? graph_from_file(options, name) : copy_of_run(options, name);
   ClientSession session(options.cluster.resolve());
   const Time deadline = session.loop().now() + from_seconds(options.wait_s);
   Time complain_at = session.loop().now() + 5s;

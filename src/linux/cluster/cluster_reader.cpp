@@ -47,19 +47,22 @@ void ClusterReader::open() {
   await_folder(is_settled, ClientSession::kPatience);
   const auto turns_to_host = [&](const Plan& plan) {
     const std::optional<Guest>& guest = plan.options.guest;
-    if (!guest || !guest->follows(name_)) return false;
+    const bool is_shared = is_feed_ && guest && guest->follows(name_);
+    if (rounds_.first == kItsStart)
+      first_ = rounds_.first = !guest || is_shared ? 0 : is_feed_ ? guest->cut() : guest->from;
+    if (!is_shared) return false;
     cluster_.run = {guest->host_name, guest->host};
     return true;
   };
   if (cluster_.is_stopped()) {
-    if (is_feed_) turns_to_host(stored_plan(cluster_.dir, cluster_.run));
+    if (is_feed_ || rounds_.first == kItsStart) turns_to_host(stored_plan(cluster_.dir, cluster_.run));
     const Plan& plan = stored_.emplace(cluster_.dir, name_, is_feed_, rounds_, cluster_.run).plan();
     cluster_.run = {plan.name, plan.run};
     frame_bytes_ = stored_->frame_bytes();
     return check_history(plan);
   }
   session.await_observation();
-  if (is_feed_ && turns_to_host(view.plan())) return open();
+  if (turns_to_host(view.plan())) return open();
   cluster_.run = view.choice();
   const LogId log = view.plan().find_log(name_, is_feed_);
   frame_bytes_ = view.plan().logs[log].frame_bytes;

@@ -9,6 +9,8 @@ namespace tidelock {
 
 class ClusterReader {
  public:
+  static constexpr Round kItsStart = UINT64_MAX;  // As a first round: 0, or where a guest's outputs begin.
+
   // `pause` runs now and then during any wait, and may throw.
   ClusterReader(
       ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause = [] {});

@@ -117,6 +117,7 @@ class FolderSurvey {
         std::tie(layout.name, layout.is_feed, node, layout.trimmed, layout.pinned);
     if (plan_.flagged.contains(log)) entry.flagged = std::max(entry.flagged, plan_.flagged.at(log).total);
     if (plan_.options.rerun && layout.is_feed) entry.committed = plan_.end_of(node);
+    if (plan_.options.guest && layout.borrowed) entry.committed = std::max(shown, status_.nodes[node].report.round);
     if (layout.borrowed) return;
 
     const StoredLog stored(dir_, plan_, log);

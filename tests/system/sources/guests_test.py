@@ -54,7 +54,7 @@ class Guests(Nights):
         self.finish("later")
         self.call("replay", "--run", "sky", "--name", "again", "--graph", self.graph, "--from", 1000, "--to", 2500)
         later = self.call("read", "out", "--from", "2027-01-15T08:00:01")
-        self.assertEqual(len(later), 1500 * FRAME)
+        self.assertEqual([len(later), len(self.call("read", "out"))], [1500 * FRAME] * 2)
         self.assertTrue(later == self.call("read", "out", "--run", "again", "--from", 1000))
         self.call("replay", "--run", "later", "--name", "later-again")
         for run in ("later", "again", "later-again"):
