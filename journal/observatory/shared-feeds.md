@@ -41,4 +41,4 @@ So a file is begun again, with shorter frames, when a gap does not fit. The size
 
 ## What is left
 
-A guest cannot be exported, since an archive begins at a checkpoint of one run. Two versions of a guest are not both kept after a split recovery, as those of its host are.
+An archive begins at round 0 or at a checkpoint, so that of a guest which began later lacks its first stretch. Two versions of a guest are not both kept after a split recovery, as those of its host are.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "checkpoint/snapshot.hpp"
 #include "cluster/plan.hpp"
@@ -39,6 +40,19 @@ class SavedObservation {
   static void hand_over(const Frames& frames, const FrameSink& sink) {
     for (Round round = frames.first; round < frames.end(); ++round) sink(round, frames.at(round));
   }
+
+  // A guest's archive has the feeds that it shares, as if they were its own.
+  bool is_shared(LogId log) const { return plan().options.guest && plan().logs.at(log).borrowed; }
+  SavedObservation& host() { return host_ ? *host_ : *(host_ = open_host()); }
+  LogId log_of_host(LogId log) {
+    const Plan& theirs = host().plan();  // First, since the plan may change while it is opened.
+    return theirs.find_log(plan().logs[log].name, true);
+  }
+
+ private:
+  virtual std::unique_ptr<SavedObservation> open_host() { throw Failure("the run's host cannot be reached"); }
+
+  std::unique_ptr<SavedObservation> host_;
 };
 
 }  // namespace tidelock::archive

@@ -67,16 +67,14 @@ class Export {
     if (const auto& rerun = observation_->plan().options.rerun)
       throw BadInput(
           fmt::format("run {} has no input of its own; export run {}", observation_->plan().name, rerun->source_name));
-    if (const auto& guest = observation_->plan().options.guest) {
-      throw BadInput(fmt::format("run {} shares the input of run {}; export that, and `read` this one's outputs",
-                                 observation_->plan().name, guest->host_name));
-    }
     if (observation_->plan().awaits_comparison()) {
       throw BadInput(fmt::format(
           "the outputs of run {} have not been found identical to its archive's; finish its `tidelock import` first",
           observation_->plan().name));
     }
-    observation_->graph();  // While the cluster is surely there.
+    if (observation_->graph().outputs.empty())  // It is fetched while the cluster is surely there.
+      throw BadInput(
+          "a recording computes nothing; export one of its guests, whose archive has the feeds that it follows");
   }
 
   int run() {
@@ -111,6 +109,10 @@ class Export {
 
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
+    if (may_order() && observation_->plan().options.guest) {
+      session_.of_host().await_observation();
+      host_pin_ = LeasedPin::from(session_.of_host(), std::nullopt, span.end);
+    }
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
     const bool trims = observation_->plan().options.retain != kForever && !observation_->plan().ended();
     ExportPlan plan =
@@ -146,9 +148,18 @@ class Export {
     }
   }
 
+  void pin_host(Round first) {
+    session_.of_host().await_observation();
+    try {
+      host_pin_ = std::make_unique<LeasedPin>(session_.of_host(), Rounds{first, plan().end});
+    } catch (const BadInput&) {  // Some feed has been trimmed, which need not be one that is shared.
+    }
+  }
+
   // The first pin also holds what the run has yet to make.
   void pin_what_is_left(Round first) {
     if (!may_order()) return;
+    if (observation_->plan().options.guest) pin_host(first);
     for (const Series& log : plan().logs) first = std::max(first, log.first);
     const Rounds left{pin_ ? pin_->span().first : first, plan().end};
     try {
@@ -164,6 +175,7 @@ class Export {
     }
     if (!wanted.empty()) deal_out(wanted);
     pin_.reset();
+    host_pin_.reset();
   }
 
   void deal_out(const std::set<std::size_t>& wanted) {
@@ -309,6 +321,7 @@ class Export {
   ArchiveFolder folder_;
   ExportNotes notes_;
   std::unique_ptr<LeasedPin> pin_;
+  std::unique_ptr<LeasedPin> host_pin_;
   std::vector<Piece> pieces_;
   std::string left_out_;
   std::map<std::size_t, Written> sound_;  // Written or read back by this command. Nothing else is signed.

@@ -29,12 +29,21 @@ constexpr Duration kRefusalPatience = 3s;
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
     : loop_(shared_loop != nullptr ? *shared_loop : own_loop_.emplace()),
+      access_(access),
       may_write_(access.key.may_write()),
       dir_(access.dir),
       network_(loop_, access.key),
       store_(loop_, access.etcd, access.key),
       view_(loop_, network_, store_, access.run) {
   keep_freed_memory();
+}
+
+ClientSession& ClientSession::of_host() {
+  if (host_) return *host_;
+  const Guest& guest = view_.plan().options.guest.value();
+  ClusterAccess access = access_;
+  access.run = {guest.host_name, guest.host};
+  return *(host_ = std::make_unique<ClientSession>(access, &loop_));
 }
 
 bool ClientSession::run_until(const std::function<bool()>& done, Duration timeout) {

@@ -20,6 +20,7 @@ class ClientSession {
 
   EventLoop& loop() { return loop_; }
   ClusterView& view() { return view_; }
+  ClientSession& of_host();  // The chosen run must be a guest.
 
   // Runs the loop until `done`, which is asked every few milliseconds. False if the time ran out.
   bool run_until(const std::function<bool()>& done, Duration timeout = kNever);
@@ -73,6 +74,8 @@ class ClientSession {
 
   std::optional<EventLoop> own_loop_;
   EventLoop& loop_;
+  ClusterAccess access_;
+  std::unique_ptr<ClientSession> host_;
   bool may_write_;
   std::string dir_;
   bool has_seen_pulse_ = false;

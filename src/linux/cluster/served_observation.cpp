@@ -23,6 +23,7 @@ class ServedObservation final : public archive::SavedObservation {
 
   // The coordinator's figures are a report old, and a feed's may be older than an output's. So it asks each head.
   Round end(LogId log, Round enough) override {
+    if (is_shared(log)) return host().end(log_of_host(log), enough);
     const Round at_least = status().logs.at(log).committed;
     if (at_least >= enough) return enough;
     for (const Time deadline = session_.loop().now() + kHeadPatience; session_.loop().now() < deadline;) {
@@ -37,6 +38,7 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
   void read(LogId log, Rounds rounds, const FrameSink& sink) override {
+    if (is_shared(log)) return host().read(log_of_host(log), rounds, sink);
     ReadClient client(session_.view(), log, rounds, true);
     bool ended = false;
     const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
@@ -80,6 +82,8 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
  private:
+  std::unique_ptr<SavedObservation> open_host() override { return served_observation(session_.of_host()); }
+
   Search ask_those_up(Round cut, const std::vector<NodeId>& nodes) {
     Search result;
     std::vector<NodeId> missing = nodes;

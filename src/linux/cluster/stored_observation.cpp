@@ -24,12 +24,14 @@ class StoredObservation final : public archive::SavedObservation {
   const Graph& graph() const override { return graph_; }
 
   Round end(LogId log, Round enough) override {
+    if (is_shared(log)) return host().end(log_of_host(log), enough);
     const StoredLog stored(dir_, plan_, log);
     if (stored.end() < enough) stored.check_end_is_known();
     return std::min(stored.end(), enough);
   }
 
   void read(LogId log, Rounds rounds, const FrameSink& sink) override {
+    if (is_shared(log)) return host().read(log_of_host(log), rounds, sink);
     for (const StoredLog stored(dir_, plan_, log); !rounds.empty();) {
       const Frames frames = stored.read(rounds);
       hand_over(frames, sink);
@@ -75,6 +77,10 @@ class StoredObservation final : public archive::SavedObservation {
   }
 
  private:
+  std::unique_ptr<SavedObservation> open_host() override {
+    return stored_observation(dir_, {plan_.options.guest->host_name, plan_.options.guest->host});
+  }
+
   Graph load_graph() const {
     for (const Machine& machine : plan_.machines) {
       const Buffer blob = read_if_possible(dir_ / machine.name / graph_path(plan_.run));

@@ -59,6 +59,7 @@ class Guests(Nights):
         self.call("replay", "--run", "later", "--name", "later-again")
         for run in ("later", "again", "later-again"):
             self.assertRegex(self.call("audit", "--run", run), b"^identical")
+        self.assertEqual(self.audited_export("whole", "--run", "first", "--to", 4000), range(4000))
 
         self.call("delete", "--run", "sky")
         self.assertTrue(self.call("read", "out", "--run", "first", "--to", 4000) == self.reference(4000))
@@ -81,6 +82,7 @@ class Guests(Nights):
         self.assertRegex(self.call("audit", "--from", first + 1500, "--to", first + 2000), b"^identical")
         self.begin("pinned", "--from", first + 1600, "--to", first + 1900)
         self.finish("pinned")
+        self.assertGreater(len(self.audited_export("live", "--run", "sound")), 1000)
         self.call("unpin", "burst", "--run", "sound")
         self.assertEqual(self.status("--run", "sky")["pins"], [])
 
