@@ -86,8 +86,7 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
   for (LogId log = 0; log < logs.size(); ++log) {
     if (logs[log].is_feed != is_feed) continue;
     if (logs[log].name == name && logs[log].borrowed)
-      throw BadInput(logs[log].title() +
-                     " belongs to another run, which `tidelock status` names; give that with --run");
+      throw BadInput(logs[log].title() + " belongs to the run that `tidelock status` names; give that with --run");
     if (logs[log].name == name) return log;
     names.push_back(logs[log].name);
   }

@@ -43,7 +43,7 @@ class Guests(Nights):
         self.await_saved(4100)
         self.assert_exact(4000)
         self.cluster.start(machine)
-        self.assert_refused(self.attempt("feed", "dish", input=bytes(FRAME)), "belongs to another run")
+        self.assert_refused(self.attempt("feed", "dish", input=bytes(FRAME)), "belongs to the run")
         self.call("stop", "--run", "sky")
         self.assert_refused(self.attempt("delete", "--run", "sky"), "in use by run first")
         self.call("stop")
