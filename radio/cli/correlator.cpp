@@ -155,8 +155,8 @@ int print_graph(const Options& options) {
   plan_array(options, design);
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
-  const Graph graph = options.products.write(design, catalog);
   if (options.record) return fmt::print("{}", radio::write_recording(design)), 0;
+  const Graph graph = options.products.write(design, catalog);
   const auto correlator = radio::Correlator::in(graph);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(graph.text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),

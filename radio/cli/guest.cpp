@@ -21,13 +21,7 @@ void check_host(const Graph& graph, const Graph& host) {
 // It has the integrations that begin within the span. So one run takes over exactly where another ends.
 Rounds output_rounds(const Graph& graph, Rounds sampled) {
   if (graph.outputs.empty() || !radio::Correlator::is_in(graph)) return sampled;
-  const auto correlator = radio::Correlator::in(graph);
-  const auto next_integration = [&](Round round) { return radio::divide_up(round, correlator.integration_rounds); };
-  const NodeId label = std::ranges::find(graph.outputs, correlator.output, &LogSpec::name)->node;
-  const Round settling = setup_of(graph, label).get("settling");
-  const Round begins = next_integration(sampled.first) * correlator.integration_rounds;
-  return {begins > settling ? begins - settling + correlator.lag : 0,
-          sampled.end == kForever ? kForever : correlator.first_slice(next_integration(sampled.end))};
+  return radio::Correlator::in(graph).output_rounds(sampled);
 }
 
 const Instrument kCorrelator(check_host, output_rounds);

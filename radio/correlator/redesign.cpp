@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "radio/correlator/recording.hpp"
 #include "radio/stages/filter_bank.hpp"
 
 namespace tidelock::radio {
@@ -31,6 +32,11 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
 }  // namespace
 
 Design design_in(const Graph& graph) {
+  if (is_recording(graph)) {
+    Design design = design_in(instrument_of(graph));
+    design.control = false;  // That feed has no orders.
+    return design;
+  }
   const Correlator run = Correlator::in(graph);
   Design design = {.observation = run.observation,
                    .scans = run.scans,

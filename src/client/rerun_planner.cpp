@@ -77,8 +77,9 @@ class Planner {
     const Round logged = std::min(std::ranges::min(feed_ends_), source_.options.rounds);
     const bool takes_all =
         !audit_ && !graph_.feeds.empty() && (has_failed(source_.state) || source_.logs.back().is_feed);
-    const Rounds span{wish.from ? *wish.from : earliest(),
-                      wish.to.value_or(wish.to_end_of_input ? computable() : takes_all ? std::max(logged, saved) : saved)};
+    const Rounds span{wish.from ? *wish.from : earliest(), wish.to.value_or(wish.to_end_of_input ? computable()
+                                                                            : takes_all ? std::max(logged, saved)
+                                                                                        : saved)};
     if (const Round most = audit_ ? saved : computable(); span.end > most)
       throw BadInput(fmt::format("run {} has {} only up to round {}", source_.name,
                                  most < computable() ? "been saved" : "input", most));

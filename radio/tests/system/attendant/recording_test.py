@@ -13,7 +13,7 @@ sys.path.insert(0, str(BUILD / "python"))
 from tidelock import BadInput, LocalCluster  # noqa: E402
 
 START = datetime.datetime(2027, 1, 1)
-BAND = ["--channels", 8, "--bandwidth", 64000, "--integration", 128]
+BAND = ["--bandwidth", 64000, "--integration", 128]
 FRAME = 256
 
 
@@ -27,16 +27,17 @@ class Recording(Scratch):
         self.address = ["--dir", self.folder / "cluster"]
         self.cluster = self.enterContext(LocalCluster(self.address[1]))
 
-    def write(self, name, antennas, *options):
+    def write(self, name, antennas, *options, channels=8):
         layout, graph = self.folder / f"{name}.txt", self.folder / f"{name}.toml"
         layout.write_text("".join(f"ant{i} {7 * i} {3 * i * i} 0\n" for i in antennas))
-        graph.write_bytes(tidelock("correlator", "--layout", layout, *BAND, *options))
+        graph.write_bytes(tidelock("correlator", "--layout", layout, "--channels", channels, *BAND, *options))
         return graph
 
     def test_one_correlator_succeeds_another_and_the_recording_flags_a_dead_antenna(self):
         sky = self.write("sky", range(4), "--record", "--flag-silent", 1)
         self.cluster.submit(sky, name="sky", rounds=6000, rate="max")
-        first, second = self.write("first", [0, 1, 2], "--control"), self.write("second", [1, 2, 3], "--flag-silent", 1)
+        first = self.write("first", [0, 1, 2], "--control")
+        second = self.write("second", [1, 2, 3], "--flag-silent", 1, "--frame", FRAME, channels=16)
         with self.assertRaisesRegex(BadInput, "recorded with --frequency 150000000"):
             self.cluster.submit(self.write("wrong", [0, 1], "--frequency", 2e8), feeds_of="sky")
         with self.assertRaisesRegex(BadInput, "has start = "):
@@ -58,6 +59,9 @@ class Recording(Scratch):
         self.assertTrue(np.array_equal(*(self.cluster.read("visibilities", handover, run=run)
                                          for run in ("second", "whole"))))
         self.assertTrue(self.cluster.audit(run="second"))
+        for run in ("sky", "whole"):
+            tidelock("recorrelate", *self.address, "--run", run, "--name", f"{run}2", "--channels", 32, "--to", 256)
+            self.assertTrue(self.cluster.audit(run=f"{run}2"))
 
     def times_in_a_set(self, run, graph):
         self.graph = graph
