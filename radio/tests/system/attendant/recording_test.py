@@ -54,7 +54,7 @@ class Recording(Scratch):
 
         times = [self.times_in_a_set(*run) for run in (("correlator", first), ("second", second), ("whole", second))]
         self.assertEqual([len(each) for each in times], [4, 12, 16])
-        self.assertEqual(times[0] + times[1], times[2])
+        np.testing.assert_allclose(times[0] + times[1], times[2], rtol=0, atol=1e-3)  # The filters differ in length.
         handover = Array(second).rounds_for(4)
         self.assertTrue(np.array_equal(*(self.cluster.read("visibilities", handover, run=run)
                                          for run in ("second", "whole"))))
