@@ -77,6 +77,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   bool can_rewind = may_replay(plan);
   for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= cuts.usable(part).has_value();
   std::vector<RoundSet> gaps;
+  std::set<PartId> changed;
+  std::set<PartId> astray;  // Its present replay cannot reach what is wanted.
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
     LogLayout& layout = plan.logs[log];
     const RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
@@ -96,12 +98,15 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const RoundSet wanted = overdue(plan, log, missing, reports, from).within(within_reach);
     if (wanted != layout.recompute) {
       const bool has_grown = !layout.recompute.covers(wanted);
-      const bool is_astray = wanted.empty()
-                                 ? cuts.usable(part) > progress.nodes[node].round
-                                 : plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0));
+      const bool may_leap = wanted.empty() && cuts.usable(part) > progress.nodes[node].round;
+      changed.insert(part);
       if (has_grown) outdated_ = plan.generation;
-      if ((layout.recompute.empty() && has_grown) || is_astray) plan.halt();
+      if ((layout.recompute.empty() && has_grown) || may_leap) plan.halt();
     }
+    if (!wanted.empty() && (plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0))))
+      astray.insert(part);
+    // Also if it is another output that has changed, and has kept the part at this cut so far.
+    if (changed.contains(part) && astray.contains(part)) plan.halt();
     layout.recompute = wanted;
     for (const Rounds run : wanted.runs()) layout.lost.remove(run), layout.suspect.remove(run);
     if (!plan.ended()) continue;

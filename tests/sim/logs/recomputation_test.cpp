@@ -89,6 +89,35 @@ TEST_F(Recomputation, TheGraphLeapsToItsLatestCheckpointOnceAnEarlyRoundIsMended
   EXPECT_THAT(status().problems, IsEmpty());
 }
 
+// One replay cannot pass both, since input between them is lost.
+TEST_F(Recomputation, TwoOutputsAreMendedFromACheckpointEach) {
+  constexpr LogId kSide = 2;
+  cluster.add_machines(3);
+  ASSERT_TRUE(cluster.submit(parse_graph(R"(
+name = "pair"
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "input" }, { name = "sum", stage = "mix", params = { seed = 2 } },
+        { name = "ahead", stage = "noise", params = { seed = 1 } }]
+link = [{ from = "dish", to = "sum" }, { from = "ahead", to = "sum" }]
+output = [{ name = "out", from = "sum" }, { name = "side", from = "sum" }])",
+                                         "pair.toml", cluster.workload().catalog),
+                             {.machines = 3}));
+  world.run_for(500ms);
+  trickle({0, 2000});
+  ASSERT_TRUE(feed({2000, 2003}));
+  world.run_for(2s);
+  const std::array saved{read(kOutput), read(kSide)};
+  const Round cut = status().checkpoint;
+  ASSERT_GT(cut, 100);
+  damage_every_copy(kSide, cut + 25);
+  damage_every_copy(kFeed, cut - 5);
+  damage_every_copy(kOutput, 2002 + kDelay);
+  cluster.workload().round_cost = [](NodeId) { return 4ms; };  // So that it is seen to pass the cut's round.
+  restart_all();
+  EXPECT_TRUE(read(kSide) == saved[1]);
+  EXPECT_TRUE(read(kOutput) == saved[0]);
+}
+
 // The mixer is slow, so that its replay towards a damaged round takes some seconds.
 struct DuringAReplay : Recomputation {
   static constexpr Round kDamaged = 1500;
