@@ -16,3 +16,6 @@ Each remedy was then tried there by itself, but for the two that change a report
 | 1102502151, operators | A machine that came back late brought a fork, after the simulated operator had dealt with forks. | The operator deals with that one in the same way. | |
 
 **The wrong guess.** 861 had been left open as a corner of restoring backups. It was more than a third of the failures, and needs no backup at all.
+
+**Afterwards,** one fresh seed of 8,800 failed. Two outputs had lost rounds, and input between them was lost too, so each needed a replay from a checkpoint of its own. The second never began, since only a change to an output's own list of rounds was looked at.
+`TwoOutputsAreMendedFromACheckpointEach` shows it. Our first guess, that the later checkpoint was barred, changed nothing.
