@@ -47,7 +47,7 @@ asan tsan: %: test-packages build-%/build.ninja
 	$(CTEST) --test-dir build-$@ --label-exclude script $(SKIP)
 
 # These run on one thread, so the minutes that they take under TSan could find nothing.
-tsan: SKIP = --exclude-regex '^(Clocks|SealHistories|Stragglers|ManyRuns)[./]'
+tsan: SKIP = --exclude-regex '^(Clocks|SealHistories|Stragglers|ManyRuns|DeepLinks|Confined)[./]'
 
 fuzz: lint-packages build-fuzz/build.ninja
 	cmake -DFUZZ_SECONDS=$(FUZZ_SECONDS) build-fuzz >/dev/null

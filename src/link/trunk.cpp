@@ -18,7 +18,9 @@ constexpr Duration kTimerSlack = 2500us;
 // go round a corner turn for many seconds. With all of that wait it would not reach the far side.
 std::uint64_t passed_on(Beacon beacon, const Trunk::Timing& timing) {
   const Duration wait = std::min<Duration>(timing.longest_hold / 4 - 10ms, 30ms);
-  return (wait > 0ms ? beacon.aged(wait) : beacon).pack();
+  Beacon older = wait > 0ms ? beacon.aged(wait) : beacon;
+  older.fill = beacon.fill;
+  return older.pack();
 }
 
 }  // namespace
