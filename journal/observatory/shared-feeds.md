@@ -34,6 +34,13 @@ The cost is that a guest's own feeds begin a little before `R`. The simulator fo
 
 A correlator's results leave one integration after their samples. With a time taken as an output's round, a handover would lose the integration that is being summed, and the one that is leaving. So a time means a sample's, and the correlator's code turns it into rounds (`radio/cli/guest.cpp`).
 
+The same wrong guess made a reader refuse a sound guest after a recovery, in 11 of the first 500 seeds. In two more, an audit was refused because the host had trimmed a feed that the guest did not follow.
+
+## What it gave
+
+Single runs, on one host of 32 cores that other work had overloaded. With two of four feeds followed on ten machines at 5,000 rounds/s, input took 1.49 times its size.
+The guest was frozen for 3 s and ended 0.01 s after its host, whose longest gap was 0.02 s. A dump wrote 591 MB in 1.2 s, from memory to memory.
+
 ## Dumps
 
 VDIF flags whole frames, and a file has one size of frame. A frame for each round would lose the good samples beside a lost packet. An extended header with a mask would be read by nothing else.
@@ -42,3 +49,5 @@ So a file is begun again, with shorter frames, when a gap does not fit. The size
 ## What is left
 
 An archive begins at round 0 or at a checkpoint, so that of a guest which began later lacks its first stretch. Two versions of a guest are not both kept after a split recovery, as those of its host are.
+A head takes a guest's reading for its own graph's, as it does a client's. So a host whose graph is behind its guest may have to read its feed back from the shards.
+The simulator's planted bugs for guests have yet to be seen to be caught, and it does not give a host two histories.
