@@ -92,21 +92,23 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
 }  // namespace
 
 void MapStore::load(const StoredMap& known, Loaded done) {
+  load_life_.renew();
   const auto refused = std::exchange(refused_, std::nullopt);
   const Revision asked = ++loads_ % kLoadsPerFullRead == 0 || refused ? kAbsent : known.revision;
-  store_.get(kClusterKey, asked, life_.guard([this, &known, asked, refused, done](const std::optional<Stored>& stored) {
-    if (!stored) return done(std::nullopt);
-    if (stored->revision == asked && asked != kAbsent)
-      return done(known.revision == asked ? std::optional(known) : std::nullopt);
-    if (stored->revision == kAbsent) return done(StoredMap{});
-    StoredMap map{{decode_record(stored->value)}, stored->revision};
-    if (refused == std::pair(map.revision, map.history.now())) lacks_term_key_ = map.history.now();
-    for (const auto& [run, digest] : map.open) {
-      if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
-    }
-    std::erase_if(loaders_, [&](const auto& loader) { return !map.open.contains(loader.first); });
-    load_runs(std::move(map), done);
-  }));
+  store_.get(kClusterKey, asked,
+             load_life_.guard([this, &known, asked, refused, done](const std::optional<Stored>& stored) {
+               if (!stored) return done(std::nullopt);
+               if (stored->revision == asked && asked != kAbsent)
+                 return done(known.revision == asked ? std::optional(known) : std::nullopt);
+               if (stored->revision == kAbsent) return done(StoredMap{});
+               StoredMap map{{decode_record(stored->value)}, stored->revision};
+               if (refused == std::pair(map.revision, map.history.now())) lacks_term_key_ = map.history.now();
+               for (const auto& [run, digest] : map.open) {
+                 if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
+               }
+               std::erase_if(loaders_, [&](const auto& loader) { return !map.open.contains(loader.first); });
+               load_runs(std::move(map), done);
+             }));
 }
 
 void MapStore::load_runs(StoredMap map, const Loaded& done) {
@@ -118,13 +120,14 @@ void MapStore::load_runs(StoredMap map, const Loaded& done) {
   }
   const auto [run, digest] = *missing;
   PlanLoader& loader = loaders_.try_emplace(run, store_, run).first->second;
-  loader.load(digest, [this, &loader, run = run, map = std::move(map), done](std::optional<Plan> plan) mutable {
-    if (!plan && !loader.damaged()) return done(std::nullopt);
-    if (plan && !plan->numbering.fits(map.machines)) plan.reset();
-    map.damaged |= !plan;
-    plan ? void(map.runs[run] = std::move(*plan)) : void(map.open.erase(run));
-    load_runs(std::move(map), done);
-  });
+  loader.load(digest, load_life_.guard(
+                          [this, &loader, run = run, map = std::move(map), done](std::optional<Plan> plan) mutable {
+                            if (!plan && !loader.damaged()) return done(std::nullopt);
+                            if (plan && !plan->numbering.fits(map.machines)) plan.reset();
+                            map.damaged |= !plan;
+                            plan ? void(map.runs[run] = std::move(*plan)) : void(map.open.erase(run));
+                            load_runs(std::move(map), done);
+                          }));
 }
 
 void MapStore::commit(const StoredMap& base, Proposal next, Committed done) {

@@ -20,7 +20,7 @@ struct Proposal : ClusterMap {
   Sequence leap_to = 0;                 // Instead of the next sequence.
 };
 
-// Its calls may overlap, but only one load at a time. `done` may destroy it.
+// Its calls may overlap, but a load abandons the one before it. `done` may destroy it.
 class MapStore {
  public:
   explicit MapStore(Store& store) : store_(store) {}
@@ -49,6 +49,7 @@ class MapStore {
   // The base of a commit that was refused. If etcd then turns out to have that very record, the term's key has gone.
   std::optional<std::pair<Revision, Position>> refused_;
   std::optional<Position> lacks_term_key_;
+  Lifetime load_life_;
   Lifetime life_;
 };
 

@@ -4,6 +4,7 @@ namespace tidelock {
 
 void PlanLoader::load(const RecordHash& digest, std::function<void(std::optional<Plan>)> done) {
   if (std::exchange(wanted_, digest) != digest) misses_ = 0;
+  life_.renew();
   done_ = std::move(done);
   read({records_prefix(run_), misses_ > 0 ? kAbsent : since_}, kAbsent);
 }

@@ -38,12 +38,11 @@ void MapFollower::commit(Proposal next, Committed done) {
 // Callers share a call, unless that may be hanging from an outage which is over.
 void MapFollower::refresh(std::function<void(bool)> done) {
   constexpr Duration kLongestShared = 200ms;
-  if (!waiting_.empty() && loop_.now() - waiting_.rbegin()->first < kLongestShared)
-    return waiting_.rbegin()->second.push_back(std::move(done));
-  const Time now = loop_.now();
-  waiting_[now].push_back(std::move(done));
-  etcd_.load(map_, [this, now, asked_at = map_.history.now()](std::optional<StoredMap> found) {
-    const auto waiting = std::move(waiting_.extract(now).mapped());
+  waiting_.push_back(std::move(done));
+  if (waiting_.size() > 1 && loop_.now() - called_at_ < kLongestShared) return;
+  called_at_ = loop_.now();
+  etcd_.load(map_, [this, asked_at = map_.history.now()](std::optional<StoredMap> found) {
+    const auto waiting = std::exchange(waiting_, {});
     if (found) weigh(*found, asked_at);
     for (const auto& each : waiting) each(found.has_value());
   });

@@ -39,10 +39,11 @@ class MapFollower final : public MapHolder {
 
   Loop& loop_;
   MapStore etcd_;
+  Time called_at_{};
   const Machine& self_;
   StoredMap map_;
   Buffer encoded_;
-  std::map<Time, std::vector<std::function<void(bool)>>> waiting_;  // By when their call to etcd began.
+  std::vector<std::function<void(bool)>> waiting_;  // For the refresh that is under way.
   Sequence served_until_ = 0;
   bool suspending_ = false;
 };
