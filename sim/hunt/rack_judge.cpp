@@ -16,7 +16,10 @@ std::size_t RackJudge::racks_in_service() const {
 
 void RackJudge::judge_plan(const Plan& before) {
   if (before.logs.empty()) return;
-  if (racks_in_service() < 3) return void(has_had_too_few_ = true);
+  // A step decides by the map before it, and the same write may then put a third rack back in service.
+  const bool chose_among_too_few = std::exchange(has_too_few_, racks_in_service() < 3);
+  if (has_too_few_) return void(has_had_too_few_ = true);
+  if (chose_among_too_few) return;
   Machines unfit = 0;
   for (MachineId id = 0; id < plan().machines.size(); ++id) {
     const Drive& drive = cluster_.machine(plan().machines[id].name).computer().drive();

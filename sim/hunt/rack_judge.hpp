@@ -27,6 +27,7 @@ class RackJudge {
   const Scenario& scenario_;
   Referee& referee_;
   Tally& tally_;
+  bool has_too_few_ = false;
   bool has_had_too_few_ = false;  // Racks in service, so that what was saved then was promised nothing.
   bool has_missed_two_ = false;   // Racks that had a machine down or full at one time.
 };
