@@ -155,6 +155,25 @@ class Mishaps(Nemesis):
     def storm_short_handed(self):
         with self.short_handed(): self.overlap(self.rng.randint(2, 5)), self.goes_on("outlasts", fault="short-handed, after a storm")
 
+    # Racks and guests
+
+    def lose_a_rack(self):
+        """Three machines lose their power and their disks at once. The runs must go on without them, also through other faults."""
+        self.mends()
+        self.wait("mends", lambda: all((status := self.lab.status(run)) and status["racks"]["can_lose_one"] for run in self.lab.runs) or time.sleep(.3))
+        racks, victim = self.world.racks, self.pick()[0]
+        with self.lose([name for name in racks if racks[name] == racks[victim]]):
+            self.overlap(self.rng.randint(0, 2))
+            self.goes_on("outlasts", fault="a lost rack")
+
+    def host_a_guest(self):
+        """Another graph follows the main run's feeds from round 0, catches up, and goes on through faults."""
+        guest, rounds = Run(self.lab, f"guest{next(self.lab.ids)}", self.lab.other_graph(self.main), self.main), self.main.due() + 8000
+        self.expect("guest-whole", "its submission", self.lab.submit(guest, rounds, words=["--feeds-of", self.main.name]).code, 0)
+        self.rng.choice([self.storm, self.flurry, self.blackout])(), self.goes_on()
+        for log in guest.outputs:
+            self.expect("guest-whole", f"the rounds of {log}", self.lab.insist(lambda: self.lab.read(guest, log, 0, rounds, follow=True)).reached, rounds)
+
     # Old disks and backups
 
     def recover_with_an_old_disk(self):

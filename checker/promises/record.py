@@ -27,6 +27,8 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "requests": ([5], 1, "storm stop_and_resume", "leading_zeros pin_a_replay import_a_recorded_feed slow_resumption lose_the_clusters_key"),
     "depleted": ([5, 5, 6], 1, "lose_two_short_handed lose_two_short_handed storm_short_handed", "lose_two_short_handed storm_short_handed"),
     "copied": ([3], 0, "copied_folder kill_in_folder restart_folder", "copied_folder"),
+    "racks": ([9, 12], 1, "lose_a_rack lose_a_rack storm flurry blackout drain", "lose_a_rack"),
+    "guests": ([3, 6], 1, "host_a_guest host_a_guest lose_disks stop_and_resume", "host_a_guest"),
 }
 LIKE = {"deaf": "sources", "copied": "folder"}  # These have another profile's cluster and load.
 
@@ -48,6 +50,7 @@ def add_sources(world, run):
 
 def begin(profile, world, lab, rng, machines):
     size, rate = rng.choice([(64, 1000), (256, 1000), (256, 500), (1024, 500)])
+    if profile == "racks": size, rate = 4096, 500  # Only shards of such frames are written around the page cache.
     world.crowded = profile == "crowded"  # With one core each, its agents make their nodes take turns.
     graph = small_graph(rng, "main", 4096, 5000) if profile == "flood" else large_graph(rng, "main", size, rate, "abcdf" if profile == "sources" else "ab", 36 * world.crowded)
     if profile in ("addresses", "cramped"): graph = small_graph(rng, "main", 1024 if profile == "addresses" else 64, 1000)
@@ -113,6 +116,7 @@ def main(profile, seed, seconds, out, *chosen):
     (out / "root").mkdir()
     world = (Folder if profile == "folder" else World)(out / "root", out, rng.choice(sizes), members, rng, "480M" if profile == "cramped" else "32G")
     if profile == "addresses": world.port = 7420
+    if profile == "racks": world.racks = {name: f"r{i // 3}" for i, name in enumerate(world.machines)}
     lab = Lab(world, seed)
     world.note("begin", profile=profile, seed=seed, machines=len(world.machines), skew=world.skew)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

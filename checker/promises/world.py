@@ -30,6 +30,7 @@ class World:
         self.root, self.out, self.rng, self.disk_size = root, out, random.Random(rng.random()), disk_size
         self.port, self.skew = rng.choice([0, 7420]), rng.choice([0, 0, 3600]) * bool(members)
         self.machines, self.members = [f"m{i}" for i in range(machines)], [f"e{i}" for i in range(members)]
+        self.racks = {}
         self.address = {name: f"10.77.0.{i + 1}" for i, name in enumerate(["client", *self.members, *self.machines])}
         self.at = ["--etcd", ",".join(f"http://{self.address[e]}:2379" for e in self.members), "--key", f"{root}/key"]
         self.began, self.lock, self.history = time.monotonic(), threading.Lock(), open(out / "history.jsonl", "w")
@@ -59,7 +60,8 @@ class World:
             clocks = ["env", f"LD_PRELOAD={built('skew.cpp', 'skew.so')}", f"SKEW={self.rng.randint(-self.skew, self.skew)}",  # Each start is a boot.
                       "unshare", "--time", "--monotonic", self.rng.choice([5 - int(time.monotonic()), self.rng.randrange(10**7)])]
             cores = ["taskset", "-c", self.rng.choice([*os.sched_getaffinity(0)])] * self.crowded
-            return [*clocks, *cores, TIDELOCK, "agent", *["--coordinate-only"] * (name == "m10" and bool(self.port)), *self.at, "--name", name, "--dir", self.data(name), "--listen", f"{self.address[name]}:{self.port}"]
+            role = ["--rack", self.racks[name]] if self.racks else ["--coordinate-only"] * (name == "m10" and bool(self.port))
+            return [*clocks, *cores, TIDELOCK, "agent", *role, *self.at, "--name", name, "--dir", self.data(name), "--listen", f"{self.address[name]}:{self.port}"]
         url = f"http://{self.address[name]}"
         return ["etcd", *self.member_options(name), "--listen-client-urls", f"{url}:2379", "--advertise-client-urls", f"{url}:2379",
                 "--listen-peer-urls", f"{url}:2380", "--pre-vote", "--heartbeat-interval=50", "--election-timeout=500"]
