@@ -65,7 +65,9 @@ bool FailureDetector::hear(Report report) {
     roll_call_ends_ = std::max(roll_call_ends_, now + std::max(least_patience_, 16 * report_period_));
   }
   if (!same || member.written_off) member.up_since = now;
-  if (same) member.longest_gap = std::max(member.longest_gap, now - member.heard_at);
+  // A coordinator that stands still alone must not raise the tolerance by which it is judged itself.
+  const Duration most_gap = now - updated_at_ < moment() ? kMostPatience : report_period_ + report.stall_ms * 1ms;
+  if (same) member.longest_gap = std::max(member.longest_gap, std::min(most_gap, now - member.heard_at));
   if (report.disk_full) member.full_at = now;
   if (report.echo_ms) {
     const Duration trip = static_cast<std::int32_t>(static_cast<std::uint32_t>(now / 1ms) - *report.echo_ms) * 1ms;

@@ -180,6 +180,17 @@ TEST_F(Stragglers, StuttersThatGrowLongerByDegreesAreNoExcuse) {
   EXPECT_THAT(status().problems, Contains(HasSubstr("m3 is set aside, as it fell silent")));
 }
 
+TEST_F(Stragglers, ACoordinatorsOwnStuttersAreNoExcuseForLongerOnes) {
+  start();
+  for (const Duration stall : {140ms, 220ms, 220ms, 220ms}) {
+    computer(0).pause_all();
+    world.run_for(stall);
+    computer(0).resume_all();
+    world.run_for(300ms);
+  }
+  EXPECT_NE(cluster.map().coordinator.name, "m0");
+}
+
 TEST_F(Stragglers, OneThatIsSlowFromTheStartIsFoundToo) {
   world.after(150ms, [this] { computer(3).sickness.delay = 30ms; });
   start();
