@@ -31,19 +31,40 @@ void ReadClient::next(std::function<void(std::optional<Frames>)> done) {
 }
 
 void ReadClient::go_on() {
-  if (!done_) return;
+  if (!done_ || held_) return;
   if (rounds_.empty()) return std::exchange(done_, nullptr)(std::nullopt);
   const Rounds wanted = follow_ || end_known_ ? rounds_ : rounds_.within({0, committed_});
   if (reader_.busy() || wanted.empty()) return;
   reader_.read(wanted, [this](const Frames& frames) {
     if (frames.records.empty()) throw Failure(reader_.obstacle(rounds_.first).value_or("a round cannot be read"));
-    rounds_.first = frames.end();
-    if (done_) std::exchange(done_, nullptr)(frames);
+    held_ = frames;
+    held_since_ = view_.loop().now();
+    hand_over();
   });
+}
+
+// An output that is made again may get other input, if a feed is sealed short meanwhile. It stays in its epoch, so only
+// a plan that was read after these frames came can show whether they follow from those that were given before.
+void ReadClient::hand_over() {
+  const Plan& plan = view_.plan();
+  const LogLayout& log = plan.logs[log_];
+  const bool enters_tail =
+      given_in_ != log.tail.epoch &&
+      RecordFormat(plan.run, log_, log.tail.epoch, log.frame_bytes).is_sound(held_->first, held_->records, 0);
+  if (enters_tail && has_given_ && log.catching_up() && plan.logs.front().is_feed) {
+    if (!view_.read_since(held_since_)) return;
+    view_.check_run_exists();
+  }
+  if (enters_tail) given_in_ = log.tail.epoch;
+  has_given_ = true;
+  const Frames frames = *std::exchange(held_, std::nullopt);
+  rounds_.first = frames.end();
+  if (done_) std::exchange(done_, nullptr)(frames);
 }
 
 void ReadClient::watch() {
   view_.check_run_exists();
+  if (held_) return hand_over();
   const Time now = view_.loop().now();
   if (!done_ || now - asked_at_ < kWatchPeriod) return;
   view_.hurry();

@@ -23,6 +23,7 @@ class ReadClient {
   void learn_end();
   void give_up_in_time();
   void go_on();
+  void hand_over();
 
   ClusterView& view_;
   LogId log_;
@@ -37,6 +38,10 @@ class ReadClient {
   Round committed_ = 0;                // As the coordinator said.
   std::optional<Generation> done_in_;  // Likewise.
   std::function<void(std::optional<Frames>)> done_;
+  std::optional<Frames> held_;
+  Time held_since_{};
+  bool has_given_ = false;
+  std::optional<Epoch> given_in_;  // The last tail that it has given frames of.
   Time asked_at_{};
   Time ask_status_at_{};
   Ticker ticker_;

@@ -452,5 +452,46 @@ TEST_F(Wings, ABlankMachineThatIsAloneOnAnEmptiedEtcdConfirmsNoResumption) {
   EXPECT_TRUE(cluster.submit(graph, options, 10s, "pair"));
 }
 
+// It has heard that the output is being made again, but not yet of the seal, when the first new round is saved.
+TEST_F(Wings, AFollowerTakesNoRoundFromBeyondAShortSealThatItHasYetToHearOf) {
+  start(3, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  world.run_for(2s);
+  leave_on({"m1", "m2"});
+  const auto antenna = client();
+  const auto [process, view] = client();
+  std::string failure;
+  process.on_failure = [&](const std::string& message) { failure = message; };
+  auto& reader = process.emplace<ReadClient>(view, kOutput, Rounds{0, kForever}, true);
+  Round given = 0;
+  std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& batch) {
+    given = batch.value().end();
+    reader.next(take);
+  };
+  reader.next(take);
+  world.run_for(3s);
+  world.etcd().set_up(false);
+  ASSERT_TRUE(feed(antenna, {kCommon, 500}, frames({kCommon, 500}, 'a')));
+  world.run_for(1s);
+  ASSERT_EQ(given, 500 + kDelay);
+  cut_all_power();
+  world.etcd().set_up(true);
+  cluster.add_machines(1);
+  leave_on({"m0", "m3"});
+  world.run_for(10s);
+  ASSERT_TRUE(view.plan().logs[kOutput].catching_up());
+
+  process.pause();
+  ASSERT_TRUE(
+      cluster.ask({.verb = Verb::seal, .run = cluster.plan().run, .log = kFeed, .epoch = log(kFeed).tail.epoch}, 10s));
+  ASSERT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, 'b')));
+  world.run_for(100ms);
+  process.resume();
+  world.run_for(5s);
+  EXPECT_EQ(given, 500 + kDelay);
+  EXPECT_THAT(failure, testing::HasSubstr("the disks disagree"));
+  process.kill();
+}
+
 }  // namespace
 }  // namespace tidelock::sim
