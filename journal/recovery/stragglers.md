@@ -59,3 +59,8 @@ We did not build recovery that is confined to the failed machine. A rewind itsel
 - **A seal threw away the head's memory,** so after any failure ten feeds were replayed from shards, at twice the traffic. That overloaded two more machines, which were set aside in
   their turn; and then there was no room for the one that was really sick. The memory now outlives the epoch, a backlog counts only if it is three times the others', and an old
   sentence makes way for a new one.
+
+## Waiting for room is no slowness
+
+The test of full disks once saw a sound machine set aside for its network, 1.5 s after all disks had room again. Every head's commits had waited for 1.4 s, which the average remembers.
+Two of three feeds then moved to a head with no such memory, and the third's stood out. Now a head's waits are forgotten while any disk of its logs is full, or was just now.

@@ -78,6 +78,17 @@ std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports
   return backlogs;
 }
 
+// Their commits have waited for room, which says nothing of their networks.
+std::set<MachineId> heads_on_full_disks(const Plan& plan, const RunReports& reports) {
+  std::set<MachineId> heads;
+  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  for (const LogLayout& log : plan.logs) {
+    if (log.tail.state != TailState::idle && std::ranges::any_of(log.tail.ensemble.members, is_full))
+      heads.insert(log.tail.head());
+  }
+  return heads;
+}
+
 // What it was seen to carry, less some headroom. One node cannot be divided.
 std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
   const double share = kHeadroom * std::min(1.0, pace.rate() / pace.usual_rate());
@@ -160,10 +171,11 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
 }
 
 std::vector<MachineId> Suspects::slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed) {
+  const std::set<MachineId> excused = heads_on_full_disks(plan, reports);
   std::vector<double> all;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    if (report == nullptr || !report->commit_wait_ms) {
+    if (report == nullptr || !report->commit_wait_ms || excused.contains(id)) {
       commit_waits_ms_.erase(id);
       continue;
     }

@@ -92,6 +92,35 @@ struct Stragglers : testing::Test {
   }
 };
 
+// Two feeds wait for room. One then goes to a head that has not waited, beside which the other's looks slow.
+TEST(StragglersOnFullDisks, AHeadThatHasWaitedForRoomIsNotSetAside) {
+  constexpr const char* kGraph = R"(
+defaults = { frame = 16 }
+node = [{ name = "a", stage = "input", machine = "m0" }, { name = "b", stage = "input", machine = "m2" },
+        { name = "sum", stage = "mix", params = { seed = 1 } }]
+link = [{ from = "a", to = "sum" }, { from = "b", to = "sum" }]
+output = [{ name = "out", from = "sum" }]
+)";
+  for (Duration stall = 1s; stall < 4s; stall += 250ms) {
+    World world(1, Weather{});
+    const Narrator narrator(world, false);
+    SimCluster cluster(world);
+    cluster.add_machines(3);
+    const auto set_capacity = [&](std::initializer_list<std::size_t> machines, std::uint64_t bytes, Duration time) {
+      for (const std::size_t index : machines) cluster.machines()[index].computer().drive().set_capacity(bytes);
+      world.run_for(time);
+    };
+    const Graph graph = parse_graph(kGraph, "pair.toml", cluster.workload().catalog);
+    ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = 400}, .synthetic = 1, .machines = 3}));
+    world.run_for(8s);
+    set_capacity({0}, 0, 300ms);
+    set_capacity({0}, Drive::kAmpleBytes, 300ms);
+    set_capacity({1, 2}, 0, stall);
+    set_capacity({1, 2}, Drive::kAmpleBytes, 6s);
+    EXPECT_THAT(cluster.map().stragglers, IsEmpty()) << stall / 1ms;
+  }
+}
+
 struct Fault {
   const char* name;
   void (*inflict)(Stragglers& test, Computer& sick);
