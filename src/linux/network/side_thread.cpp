@@ -43,6 +43,9 @@ class Proxy final : public Endpoint {
     const std::size_t size = head.size() + Buffer::total_size(body);
     far_->unqueued_bytes += size;
     side_.post([far = far_.get(), type, head = std::move(head), body = std::move(body), size] {
+      const std::lock_guard lock(far->sealing);
+      if (far->is_released && !body.empty()) far->connection.reset();
+      if (!far->connection) return;
       far->connection->send(type, head, body);
       far->queued_bytes = far->connection->queued_bytes();
       far->unqueued_bytes -= size;
@@ -55,12 +58,17 @@ class Proxy final : public Endpoint {
   // The side thread's. Tasks run in order, and the one that release() posts keeps it alive for all before it.
   struct Far {
     ConnectionPtr connection;
+    std::mutex sealing;  // Guards the next, and is held while a body is encrypted or checksummed.
+    bool is_released = false;
     std::atomic<std::size_t> undelivered_bytes = 0;
     std::atomic<std::size_t> unqueued_bytes = 0;
     std::atomic<std::size_t> queued_bytes = 0;
   };
 
+  // A trunk's bodies are a ring's slots, which may be overwritten from now on. None may still get a valid tag.
   void release() override {
+    const std::lock_guard lock(far_->sealing);
+    far_->is_released = true;
     side_.post([far = far_] { far->connection.reset(); });
   }
 

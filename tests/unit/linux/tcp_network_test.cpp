@@ -2,6 +2,8 @@
 #include <sys/resource.h>
 
 #include "linux/network/listener.hpp"
+#include "linux/network/side_thread.hpp"
+#include "linux/network/tcp_connection.hpp"
 #include "linux/os/limits.hpp"
 #include "support.hpp"
 
@@ -101,6 +103,20 @@ TEST_F(Tcp, SocketThreadsCarryEachConnectionInOrderAndTellOfItsEnd) {
   servers.clear();
   for (const Peer& client : clients) await_close(client);
   await_close(Peer(threaded.dial("127.0.0.1:1", Lane::frames)));
+}
+
+TEST_F(Tcp, ASideThreadSendsNothingOfABodyThatChangesAfterItsConnectionHasGone) {
+  std::array<int, 2> pair{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
+  SideThread thread(loop, "sockets");
+  ConnectionPtr sender = thread.adopt(Fd(pair[0]), true, SessionKeys{});
+  const Peer receiver(std::make_unique<TcpConnection>(loop, Fd(pair[1]), true, SessionKeys{}));
+  const auto slot = std::make_shared<std::array<std::byte, 1>>();
+  for (Buffers& body : std::vector(100, Buffers(1000, Buffer(slot, *slot)))) sender->send(1, {}, std::move(body));
+  sender.reset();
+  slot->fill(std::byte{1});
+  await_close(receiver);
+  for (const Message& message : receiver.messages) ASSERT_EQ(message.body.text(), std::string(1000, '\0'));
 }
 
 TEST_P(EitherWay, AConnectionMayBeDestroyedInsideItsCallback) {
