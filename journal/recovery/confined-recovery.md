@@ -28,3 +28,12 @@ With an old cut no history reaches, and everybody goes back by the same code.
 
 The protocol was not model-checked apart: the simulator runs the real code, with histories drawn as none, tiny and ample.
 Its `bound` check now lets a node rely on each cell of its neighbour with which it has shared a generation, and on no other.
+
+## What went wrong
+
+- Two machines of 38 that were lost together had both copies of a snapshot, and 93 of 97 nodes went back to round 0. Among twelve or more, small snapshots now have a third copy in memory.
+- With 38 machines, 600 connections were made in the 5 s after a fault, and few were trunks: each fetch of snapshots dialled, and each prober dialled a peer every 0.4 s. Fetches now keep theirs, and among many a prober dials every 4 s.
+- Slots are sent by reference, and may be overwritten once their trunk is gone. A side thread could still have sealed them for a zombie, so it now checks.
+- [Real machines](../frames/deep-links-on-real-machines.md) showed two more ways in which too many went back.
+- The changed order of events brought out an older fault. After an outage of etcd, a coordinator whose last write had gone unanswered ignored the agents that had that map, while its one call hung, and was taken for dead.
+  It now asks again. The first fix let two loads share one loader, which the simulator caught; a load now abandons the one before.
