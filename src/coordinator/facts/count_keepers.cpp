@@ -1,7 +1,5 @@
 #include "coordinator/facts/count_keepers.hpp"
 
-#include <ranges>
-
 namespace tidelock {
 namespace {
 constexpr std::size_t kKeepers = 3;
@@ -13,10 +11,12 @@ constexpr Duration kResendPause = 200ms;
 // Always the first that will do, one to a rack, since whoever has kept all the peaks goes on reporting them.
 void CountKeepers::update(const Plan& plan, const RunReports& reports) {
   std::map<MachineId, Keeper> keepers;
+  std::vector<MachineId> chosen;
   for (MachineId id = 0; id < plan.machines.size() && keepers.size() < kKeepers; ++id) {
     const RunReport* report = reports.latest(id);
     if (report == nullptr || !reports.takes_work(id) || !reports.can_write(id)) continue;
-    if (reports.racks().beside(id, std::views::keys(keepers)) > 0) continue;
+    if (reports.racks().beside(id, chosen) > 0) continue;
+    chosen.push_back(id);
     Keeper& keeper = keepers[id] = keepers_.contains(id) ? keepers_.at(id) : Keeper{};
     keeper.kept =
         report->counts_kept >= first_serial_ && report->counts_kept <= counts_.serial ? report->counts_kept : 0;
