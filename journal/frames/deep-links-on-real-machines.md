@@ -18,7 +18,7 @@ Deep links that drain would flatter the reader, so the slowest node's rate is gi
 | 2 | and leeway, aged beacons, direct writes and the new kernels | 19,066; 15,826; 14,367 | 19,279; 15,828; 13,909 | 0.27; 0.25; 0.38 | 6 to 14% | 16,178; 18,702; 16,264 |
 | 2 | 66fdb0d | 8,238, with a rewind | 8,217 | 0.61 | | |
 
-By medians that is 0.97 of the bare program. The last four changes were not measured apart on these machines.
+By medians that is 0.97 of the bare program. Every byte of the last build's four runs matched `tidelock reference`. The last four changes were not measured apart on these machines.
 
 | asked for | build | saved | stalled ticks | longest gap, s | nodes that went back, of 385 |
 |---|---|---|---|---|---|
