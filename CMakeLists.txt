@@ -27,6 +27,9 @@ if(TIDELOCK_SANITIZE)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${TIDELOCK_SANITIZE})
 endif()
+if(TIDELOCK_SANITIZE MATCHES fuzzer)
+  add_compile_options(-fsanitize-ignorelist=${CMAKE_SOURCE_DIR}/tests/fuzz/ignored.txt)
+endif()
 
 # Both only save time.
 find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
