@@ -31,16 +31,17 @@ def large_graph(rng, name, size, rate, feeds, tree=0):
 
 
 class Run:
-    def __init__(self, lab, name, graph, of=None, first=0):
+    def __init__(self, lab, name, graph, of=None, first=0, **more):
         self.lab, self.id, self.name, self.graph, self.of, self.first = lab, f"{name}#{next(lab.ids)}", name, graph, of, first
         self.size, self.feeds, self.outputs = graph["defaults"]["frame"], truth.feeds(graph), truth.outputs(graph)
         self.logs = self.feeds + self.outputs
         self.seen, self.followed = dict.fromkeys(self.logs, 0), dict.fromkeys(self.logs, 0)  # Confirmed to anybody; given to its steady follower.
+        self.retired = False  # Its steady load has ended.
         self.streams, self.quiet, self.pins, self.options = {}, set(), {}, []
         self.began, self.last, self.status, self.hex, self.retain, self.host, self.live = time.time(), None, None, None, None, None, False
         self.file = lab.world.root / f"{self.id}.toml"
         self.file.write_text(truth.toml(graph))
-        lab.world.note("run", run=self.id, name=name, graph=graph, of=of and of.id, first=first)
+        lab.world.note("run", run=self.id, name=name, graph=graph, of=of and of.id, first=first, **more)
 
     def stream(self, feed, kind="feed"):
         stream = os.urandom(8).hex()
@@ -171,6 +172,8 @@ class Lab:
         self.thread(f"{run.id}/watch", self.watcher, run, steady=True)
         self.thread(f"{run.id}/browse", self.browser, run)
 
+    def retire(self, run): run.retired, self.runs = True, [other for other in self.runs if other is not run]
+
     def feeder(self, rng, run, log, stream, is_rival, roams):
         """It never resends what it saw acknowledged. A rival has other bytes than the first, and starts again from the log's end when it is refused."""
         acked = 0
@@ -183,23 +186,23 @@ class Lab:
             if not result.why: time.sleep(rng.uniform(.1, 1))
 
     def follower(self, rng, run, log):
-        while not self.ended:
-            result = self.read(run, log, run.followed[log], follow=True, patience=1e9, on_frames=lambda end: run.followed.update({log: end}))
+        while not self.ended and not run.retired:
+            result = self.read(run, log, run.followed[log], follow=True, patience=1e9, cancel=lambda: run.retired, on_frames=lambda end: run.followed.update({log: end}))
             if "trimmed" in result.err and run.retain: run.followed[log] = run.seen[log]
             time.sleep(.5)
 
     def watcher(self, rng, run):
-        while not self.ended: self.status(run, patience=1e9), time.sleep(.3)
+        while not self.ended and not run.retired: self.status(run, patience=1e9), time.sleep(.3)
 
     def browser(self, rng, run):
         """Plain reads, short follows, and feeds that must be refused or harmless."""
-        while not self.ending:
+        while not self.ending and not run.retired:
             time.sleep(rng.uniform(.1, .8))
             log, kind = rng.choice(run.logs), rng.choice(["tail", "tail", "tail", "span", "follow", "pin", "probe"])
             first, end = rng.randint(min(run.oldest(log), run.seen[log]), run.seen[log]), run.seen[log]
             if kind == "tail": self.read(run, log, max(first, end - 1500))
             if kind == "span": self.read(run, log, first, first + rng.randint(1, 3000))
-            if kind == "follow": self.read(run, log, max(first, end - 500), end + rng.randint(1, 500), follow=True, cancel=lambda: self.ending)
+            if kind == "follow": self.read(run, log, max(first, end - 500), end + rng.randint(1, 500), follow=True, cancel=lambda: self.ending or run.retired)
             if kind == "pin" and run.pins: self.read(run, log, *rng.choice(list(run.pins.values())))
             if kind == "probe" and log in run.streams and first + 200 < end:
                 match rng.choice(["same", "other", "gap", "part"]):
@@ -259,6 +262,7 @@ class Lab:
         while not self.ending:
             time.sleep(rng.uniform(.2, 1))
             run = rng.choice(self.runs * 3 + [run for run in self.kept if not run.of])
+            if run.of or not run.outputs or run.retired: continue  # Guests, recordings and failed runs have episodes of their own.
             if run.live and run.retain and len(run.pins) < 3: self.pin(run, first := run.due() + 500, first + 900)
             spans = [span for span in run.pins.values() if span[1] <= run.saved()]
             if not run.retain and run.saved() > 1500: spans = [(first := rng.choice([0, rng.randrange(run.saved() - 1400)]), min(run.saved(), first + rng.choice([700, 1400, 6000])))]

@@ -58,6 +58,8 @@ class Judge:
         marks = self.told.get((run, log), [])
         return marks[at - 1][1] if (at := bisect.bisect_left(marks, (t,))) else 0
 
+    def sent(self, run, log, t): return max([end for call in self.each("feed", run) if call.log == log for at, end in call.sent if at < t], default=0)
+
     # The right bytes
 
     def block(self, stream, size, index): return truth.sums(truth.frames(stream, index * 256, index * 256 + 256, size), size)
@@ -91,15 +93,19 @@ class Judge:
                 self.sources(run, log, owners)
 
     def find_output(self):
-        for run in self.runs.values():
+        for run in (run for run in self.runs.values() if run.outputs):
             source = self.runs[run.of or run.run]
+            for call in (call for call in self.each("read", run.run) if run.guest and call.log in run.feeds):
+                self.right[run.run, call.log] = self.right[source.run, call.log]
+                for got in call.got: self.compare("guest-bytes", call, got)
             known = {log: list(itertools.takewhile(bool, self.owners[source.run, log])) for log in run.feeds}
             reach = truth.reach(run.graph, {log: len(owners) for log, owners in known.items()})
             reads = [(call, got) for call in self.each("read", run.run) if call.log in run.outputs for got in call.got]
             if not (rounds := min(max(reach.values()), max([self.confirmed(run.run, log, math.inf) for log in run.outputs]))): continue
+            start = truth.starts(run.graph, run.first) if run.guest and run.first else {}
             def fed(log, first, end): return b"".join(truth.frames(s, r, r + 1, run.size) for r, s in enumerate(known[log][first:end], first))
-            for log, sums in truth.compute(run.graph, fed, rounds).items(): self.right[run.run, log] = sums[:reach[log]]
-            rule = "output-bytes" if not run.of else "import-bytes" if run.name.startswith("import") else "replay-bytes"
+            for log, sums in truth.compute(run.graph, fed, rounds, start=start).items(): self.right[run.run, log] = sums[:reach[log]]
+            rule = "output-bytes" if not run.of else "guest-bytes" if run.guest else "import-bytes" if run.name.startswith("import") else "replay-bytes"
             for call, got in reads:
                 self.compare(rule, call, Event(got, sums=got.sums[:max(0, reach[call.log] - got.first)]))
                 if self.of["end"]:
@@ -189,13 +195,18 @@ class Judge:
             if status.needs_recovery: continue
             missing = {f"{part}.{field}" for part, fields in FIELDS.items() for entry in status[part] for field in fields.split() if field not in entry}
             self.check("status-fields", not missing and status.state in ("starting", "running", "done", "failed"), f"status lacks {sorted(missing)}")
-            self.check("not-failed", status.state != "failed", lambda: f"{say(call)}: {status.failure}")
+            if status.state == "failed" and run.guest and "fallen out of the retention" in status.failure:
+                fed = min(self.sent(run.of, log, call.end) for log in run.feeds)
+                retain = min(submit.retain or math.inf for submit in self.each("submit", run.of))
+                self.check("falls-out-only-behind", (status.checkpoint or 0) + retain <= fed, lambda: f"{say(call)}: its checkpoint is {status.checkpoint}, of {fed} fed, retaining {retain}")
+            else: self.check("not-failed", status.state != "failed" or (run.crashes and "crash" in status.failure), lambda: f"{say(call)}: {status.failure}")
             self.check("right-run", status.name == run.name, lambda: f"{say(call)}: it describes {status.name}")
-            for link, spec in zip(status.links, run.graph["link"]):
+            for link, spec in zip(status.links, run.graph.get("link", [])):
                 self.check("bound", max(link["occupancy"], link["peak"]) <= link["bound"] == spec["bound"], lambda: f"{say(call)}: {link}")
             submits = [s for s in self.each("submit", call.run) if s.t < call.end and not s.refuse]
-            if submits and all(s.rate != "max" and not s.unproven for s in submits) and not self.of["begin"][0].skew:
-                due = max(s.rate or run.graph["rate"] for s in submits) * (call.end - submits[0].t) + 1
+            pacers = self.each("submit", run.of) if run.guest else submits  # A guest's rounds are due when its host's are.
+            if pacers and all(s.rate != "max" and not s.unproven for s in pacers) and not self.of["begin"][0].skew:
+                due = max(run.first, max(s.rate or run.graph["rate"] for s in pacers) * (call.end - pacers[0].t) + 1)
                 self.check("schedule", all(node["round"] <= due for node in status.nodes), lambda: f"{say(call)}: round {status.round}, with {due:.0f} due")
             if status.state == "done":
                 rounds = {node["name"]: node["round"] for node in status.nodes}
@@ -221,7 +232,7 @@ class Judge:
                     if not run.of: self.check("retains", log.first <= max(0, may_trim[log.name]), lambda: f"{say(call)}: {log.name} starts at {log.first} of {log.count}, retaining {retains}")
                 if previous and previous.end < call.t and previous.out["rewinds"] == status.rewinds and not previous.out["problems"] and not status.problems and status.state == "running" and not from_folder:
                     early, late = ({node["name"]: node["round"] for node in each["nodes"]} for each in (previous.out, status))
-                    for link in (link for link in run.graph["link"] if late[link["to"]] > rewound[link["to"]]):  # Else it is a mark from before a rewind.
+                    for link in (link for link in run.graph.get("link", []) if late[link["to"]] > rewound[link["to"]]):  # Else it is a mark from before a rewind.
                         self.check("neighbours-wait", early[link["from"]] + link["delay"] - late[link["to"]] <= link["bound"], lambda: f"{say(call)}: {link}: {early} and then {late}")
                 if not previous or previous.out["rewinds"] != status.rewinds: rewound = {node["name"]: node["round"] for node in status.nodes}
                 previous = call
@@ -269,7 +280,7 @@ class Judge:
         for call in self.each("submit") + self.each("delete") + self.each("stop"):
             if call.why == "cancelled": continue
             if call.refuse and (call.code in (0, 2) or not self.during(call)): self.check("name-kept" if call.verb == "submit" else "delete-refuses", call.code == 2, lambda: say(call))
-            elif call.verb == "submit" and not call.refuse and not call.unproven and (call.code in (0, 2) or not self.during(call)): self.check("resumes", call.code == 0, lambda: say(call))
+            elif call.verb == "submit" and not call.refuse and not call.unproven and (call.code in (0, 2) or not self.during(call)): self.check("resumes", call.code == 0 or (self.runs[call.run].crashes and "crashed" in call.err), lambda: say(call))
         for call in (call for call in self.each("recover") if call.code == 0 or not self.during(call, "faults beside a command", 0)):
             self.check("recover-idle" if call.idle else "recovers", call.code == 0 and (not call.idle or "nothing was changed" in call.out), lambda: say(call))
         for call in (call for call in self.each("runs") if call.code == 0 and not self.during(call, "partial", grace=0)):
@@ -279,7 +290,8 @@ class Judge:
                 if not orders or orders[-1].code != 0 or orders[-1].end > call.t: continue
                 self.check("listed", (run.name in listed) == (orders[-1].verb != "delete"), lambda: f"{say(call)}: {sorted(listed)}, after {say(orders[-1])}")
                 if run.name in listed and not orders[-1].rounds:
-                    self.check("orders-stand", (listed[run.name]["state"] == "done") == (orders[-1].verb == "stop"), lambda: f"{say(call)}: {listed[run.name]}, after {say(orders[-1])}")
+                    is_over = not listed[run.name]["logging"] if run.crashes and listed[run.name]["state"] == "failed" else listed[run.name]["state"] == "done"
+                    self.check("orders-stand", is_over == (orders[-1].verb == "stop"), lambda: f"{say(call)}: {listed[run.name]}, after {say(orders[-1])}")
         for call in (call for call in self.each("status") if call.default and call.code == 0 and call.out["name"]):
             self.check("right-run", not re.match("replay|import|audit", call.out["name"]), lambda: f"{say(call)}: it describes {call.out['name']}")
         for call in (call for call in self.each("pin") if call.needs_graph): self.check("recovers", call.code == 0, lambda: say(call))
@@ -301,7 +313,8 @@ class Judge:
         for call in (call for call in self.each("audit") if call.why != "cancelled" and call.code is not None):
             verdict, calm = call.out.split("\n")[0], call.final or not self.during(call)
             def evidence(): return f"{say(call)}: {verdict}"
-            if call.archive == "sound": self.check("archive-identical", call.code == 0 and verdict == "identical", evidence)
+            if call.orphan: self.check("guest-outlives", call.code == 1 and verdict.startswith("could not tell"), evidence)
+            elif call.archive == "sound": self.check("archive-identical", call.code == 0 and verdict == "identical", evidence)
             elif call.archive: self.check("archive-catches", (call.code, verdict[:9]) == ((1, "different") if call.archive == "changed" else (2, "")), evidence)
             elif call.wrong:
                 named = re.search(r"node (\w+) is the first to differ, in round (\d+)", verdict)
@@ -309,7 +322,7 @@ class Judge:
                            and (verdict.startswith("different") or not calm), evidence)
             else: self.check("audit-identical", (call.code, verdict) == (0, "identical") or (call.code != 0 and not verdict.startswith("different") and not calm), evidence)
             strides = [status.out["checkpoint_every"] for status in self.statuses if status.run == call.run and status.out["checkpoint_every"]]
-            if calm and strides and not call.archive: self.check("rerun-pace", call.end - call.t <= 20 * ((call.to - call.first) / strides[0] + 2) + 10, evidence)
+            if calm and strides and not call.archive and not call.orphan: self.check("rerun-pace", call.end - call.t <= 20 * ((call.to - call.first) / strides[0] + 2) + 10, evidence)
         for call in self.each("replay") + self.each("import") + self.each("export"):
             rule = {"replay": "replay-whole", "import": "import-bytes", "export": "archive-whole"}[call.verb]
             if not call.why: self.check(rule, call.code == 0 or (self.during(call) and "differ" not in call.err), lambda: say(call))

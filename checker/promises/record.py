@@ -5,7 +5,7 @@ sys.dont_write_bytecode = True
 import truth
 from clients import Lab, Run, large_graph, small_graph, split_graph
 from faults import Stuck
-from mishaps import Mishaps
+from guests import Guests
 from world import Folder, World, until
 
 STORMS = "storm storm storm flurry flurry lose_disks lose_in_a_storm lose_in_a_storm lose_in_a_storm damage damage scatter blackout frozen_node kill_storm"
@@ -29,8 +29,13 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "copied": ([3], 0, "copied_folder kill_in_folder restart_folder", "copied_folder"),
     "racks": ([9, 12], 1, "lose_a_rack lose_a_rack storm flurry blackout drain", "lose_a_rack"),
     "guests": ([3, 6], 1, "host_a_guest host_a_guest lose_disks stop_and_resume", "host_a_guest"),
+    "recording": ([3, 5, 6], 1, "outlive_a_recording", "outlive_a_recording"),
+    "failed": ([3, 5, 6], 1, "log_for_a_failed_run", "log_for_a_failed_run"),
+    "confined": ([6], 1, "lose_one_cell", "lose_one_cell"),
+    "strangers": ([3, 5], 1, "another_station", "another_station"),
 }
-LIKE = {"deaf": "sources", "copied": "folder"}  # These have another profile's cluster and load.
+APART = ("recording", "failed", "confined")  # Their episodes bring runs of their own, so the main one is small.
+LIKE = {"deaf": "sources", "strangers": "sources", "copied": "folder"}  # These have another profile's cluster and load.
 
 
 def add_sources(world, run):
@@ -53,7 +58,7 @@ def begin(profile, world, lab, rng, machines):
     if profile == "racks": size, rate = 4096, 500  # Only shards of such frames are written around the page cache.
     world.crowded = profile == "crowded"  # With one core each, its agents make their nodes take turns.
     graph = small_graph(rng, "main", 4096, 5000) if profile == "flood" else large_graph(rng, "main", size, rate, "abcdf" if profile == "sources" else "ab", 36 * world.crowded)
-    if profile in ("addresses", "cramped"): graph = small_graph(rng, "main", 1024 if profile == "addresses" else 64, 1000)
+    if profile in ("addresses", "cramped", *APART): graph = small_graph(rng, "main", 1024 if profile == "addresses" else 64, 1000)
     main = Run(lab, "main", graph)
     if profile == "sources": add_sources(world, main)
     world.boot(machines)
@@ -67,7 +72,7 @@ def begin(profile, world, lab, rng, machines):
                    words=["--machines", machines, *rng.choice([[], [], ["--checkpoint-every", 300]])])
     assert until(lambda: lab.status(main), 60), "the first run did not start"
     lab.load(main, rivals="b" * (profile not in ("etcd-loss", "folder", "backups")), roaming="a")
-    if profile in ("operators", "etcd-loss") or (profile not in ("folder", "sources", "flood", "cramped", "backups") and rng.random() < .6):
+    if profile in ("operators", "etcd-loss") or (profile not in ("folder", "sources", "flood", "cramped", "backups", *APART) and rng.random() < .6):
         trimmed = Run(lab, "trimmed", rng.choice([small_graph(rng, "trimmed", 4096, 1000), split_graph(rng, "trimmed", size, 1000), large_graph(rng, "trimmed", size, 1000, "a")]))
         assert lab.submit(trimmed, retain=4000).code == 0 and until(lambda: lab.status(trimmed), 60), "the second run did not start"
         lab.pin(trimmed, 1000, 1900), lab.load(trimmed)
@@ -123,7 +128,7 @@ def main(profile, seed, seconds, out, *chosen):
     try:
         machines = rng.choice([2, 3, *[len(world.machines)] * 4]) if profile.startswith("storm") else len(world.machines)  # The rest join later.
         begin(profile, world, lab, rng, machines)
-        nemesis, plan, deck = Mishaps(lab, random.Random(f"{profile}/{seed}/faults")), ["grow"] * (machines < len(world.machines)) + first.split(), []
+        nemesis, plan, deck = Guests(lab, random.Random(f"{profile}/{seed}/faults")), ["grow"] * (machines < len(world.machines)) + first.split(), []
         try:
             nemesis.goes_on()
             while plan or world.now() < float(seconds):
