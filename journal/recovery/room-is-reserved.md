@@ -23,6 +23,10 @@ The disk holds the sum of the requests in one preallocated file with no name (`l
 - **Only a checkpoint for which trimming waits may use the room.** It lets the last one go, so the room becomes whole again. Any other would keep it, and the logs would wait for ever, as in [883](../bugs/883-checkpoint-takes-the-logs-last-room.md).
 - **The first checkpoint lets none go,** so until then the request is double.
 - **A request is granted whole or not at all, and must leave the logs half of the disk.** Part of a checkpoint's room gains nothing and costs the logs, which is what went wrong in 905 and 907.
+- **A loan costs the logs nothing.** A checkpoint takes the reserve before the logs' last 8 MiB, and the reserve is then refilled only from room that is freed.
+  Grants are made by each machine, so a checkpoint can begin in kept room and never be completed, because another machine was refused. At first such a checkpoint took all that was free, and the refill took the rest.
+  `agents_on_one_disk_share_its_room.py retain` then stood for good with under 1 MiB of output left to write: once in a full test run, and for over 12 s in 20 of 24 runs with twelve at once on eight cores. With the rule, none of 36 did. A first version let the refill take the last room if that made the reserve whole, and still stood in 2 of 24.
+  Giving the checkpoint up after a while would also have ended the wait, but needs a timer, and begins again with the next cut.
 - **The file grows by 2 MiB at a time, beside the writers,** so that a large request does not pass for a hung disk, and agents on one disk see each other.
 
 This deleted both special cases of 747, the threshold of 1 GiB, and the rule for checkpoints of under 2 MiB.
@@ -30,4 +34,4 @@ This deleted both special cases of 747, the threshold of 1 GiB, and the rule for
 ## What it costs
 
 A disk is full sooner, by up to four times the snapshots of one machine for each run. A run whose checkpoint is over a quarter of its disks gets no room, and can still stand.
-A file system without `O_TMPFILE` and `fallocate` keeps only the agent's own writes out. The simulator's disks keep no reserve, so the tests are those of `tests/system/disks`, on small real file systems.
+A file system without `O_TMPFILE` and `fallocate` keeps only the agent's own writes out. The simulator's disks keep no reserve, so the tests are `tests/unit/linux/reserve_test.cpp` and those of `tests/system/disks`, on small real file systems.

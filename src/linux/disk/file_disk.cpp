@@ -25,7 +25,7 @@ FileDisk::FileDisk(Loop& loop, const fs::path& folder, std::uint64_t spare_bytes
     : loop_(loop),
       folder_(folder),
       spare_bytes_(spare_bytes),
-      reserve_(folder_, spare_bytes),
+      reserve_(folder_, [this] { return usable_bytes(); }),
       readers_(loop, "disk-read", kReaders),
       writers_(loop, "disk-write", kWriters),
       remover_(loop, "disk-remove", 1) {
@@ -193,7 +193,7 @@ void FileDisk::keep_room(const RoomRequests& requests) {
 
 std::uint64_t FileDisk::free_bytes() {
   if (loop_.now() >= free_bytes_expiry_) {
-    free_bytes_ = std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_;
+    free_bytes_ = usable_bytes();
     free_bytes_expiry_ = loop_.now() + kFreeBytesLifetime;
   }
   return free_bytes_;
@@ -216,24 +216,24 @@ void FileDisk::start_next(const std::string& path) {
   if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(
       [this, path, kind = change.kind, extents = std::span(change.extents)] {
+        std::size_t size = 0;
+        for (const Folder::Extent& extent : extents) size += Buffer::total_size(extent.bytes);
         const auto write = [&] {
-          if (!has_room(kind, extents)) return DiskResult::full;
+          if (!has_room(kind, size)) return DiskResult::full;
           if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
           return folder_.write(path, extents);
         };
-        const std::size_t size = Buffer::total_size(extents.front().bytes);
         if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write);
         const bool is_small = kind == Kind::replace && size <= kSmallFileBytes;
-        return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(size, write) : reserve_.leave_to(write);
+        return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(size, write)
+                                                            : reserve_.leave_to(size, write);
       },
       [this, path](DiskResult result) { finish(path, result); });
 }
 
 // A small file, such as the plan that ends or deletes a run, may take some of the spare room.
-bool FileDisk::has_room(Kind kind, std::span<const Folder::Extent> extents) {
+bool FileDisk::has_room(Kind kind, std::uint64_t size) {
   if (spare_bytes_ == 0) return true;
-  std::uint64_t size = 0;
-  for (const Folder::Extent& extent : extents) size += Buffer::total_size(extent.bytes);
   const std::uint64_t free = folder_.free_bytes();
   return free >= size + spare_bytes_ || (kind == Kind::replace && size <= kSmallFileBytes);
 }

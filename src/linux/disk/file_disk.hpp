@@ -51,7 +51,8 @@ class FileDisk final : public Disk {
 
   void enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done);
   void start_next(const std::string& path);
-  bool has_room(Kind kind, std::span<const Folder::Extent> extents);
+  std::uint64_t usable_bytes() const { return std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_; }
+  bool has_room(Kind kind, std::uint64_t size);
   void start_removal(const std::string& path);
   void finish(const std::string& path, DiskResult result);
   bool waits_for_folder(const std::string& path, Task again);

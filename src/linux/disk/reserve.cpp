@@ -32,7 +32,7 @@ void Reserve::grant(const RoomRequests& requests) {
 bool Reserve::grow(std::uint64_t bytes, std::uint64_t leaving_bytes) {
   for (std::uint64_t taken = 0; taken < bytes; taken += kStepBytes) {
     const std::shared_lock lock(lending_);
-    const bool fits = free_bytes() + for_small_files_ / 2 >= leaving_bytes + bytes - taken;
+    const bool fits = free_bytes_() + for_small_files_ / 2 >= leaving_bytes + bytes - taken;
     wanted_ = fits ? wanted_ + std::min(kStepBytes, bytes - taken) : wanted_ - taken;
     fill();
     if (!fits) return false;
@@ -40,28 +40,48 @@ bool Reserve::grow(std::uint64_t bytes, std::uint64_t leaving_bytes) {
   return true;
 }
 
-DiskResult Reserve::leave_to(const Write& write) {
+DiskResult Reserve::leave_to(std::uint64_t bytes, const Write& write) {
   const std::shared_lock lock(lending_);
-  return fill() ? write() : DiskResult::full;
+  return fill() || take_from_margin(bytes) ? write() : DiskResult::full;
 }
 
-// It looks afterwards too, since others may have been writing to the same disk.
 DiskResult Reserve::leave_more_to(std::uint64_t bytes, const Write& write) {
-  const std::uint64_t left = kTimesLeft * std::min(bytes, for_small_files_.load());
-  const auto leaves = [&](std::uint64_t more) { return left == 0 || free_bytes() >= left + more; };
-  return leave_to([&] {
-    const DiskResult result = leaves(bytes) ? write() : DiskResult::full;
-    return result == DiskResult::ok && !leaves(0) ? DiskResult::full : result;
-  });
+  const std::shared_lock lock(lending_);
+  return fill() ? keep_margin(bytes, write) : DiskResult::full;
 }
 
+// The checkpoint may never be completed, for lack of room on some other machine. Then the loan is never paid back, so
+// it must not have cost the logs anything. Only a small write may take their last room.
 DiskResult Reserve::lend_to(std::uint64_t bytes, const Write& write) {
-  if (const DiskResult result = write(); result != DiskResult::full || wanted_ + held_ == 0) return result;
+  const bool is_small = bytes <= kSmallFilesBytes;
+  if (const DiskResult result = is_small ? write() : keep_margin(bytes, write); result != DiskResult::full)
+    return result;
   const std::unique_lock lock(lending_);
+  if (held_ < (is_small ? 1 : bytes)) return DiskResult::full;
+  if (held_ >= wanted_) margin_ = std::min(free_bytes_(), margin_after(bytes));
   shrink_to(held_ - std::min<std::uint64_t>(held_, bytes + kSmallFilesBytes));
   const DiskResult result = write();
   fill();
   return result;
+}
+
+std::uint64_t Reserve::margin_after(std::uint64_t bytes) const {
+  return kTimesLeft * std::min(bytes, for_small_files_.load());
+}
+
+// It looks afterwards too, since others may have been writing to the same disk.
+DiskResult Reserve::keep_margin(std::uint64_t bytes, const Write& write) const {
+  const std::uint64_t margin = margin_after(bytes);
+  const auto leaves = [&](std::uint64_t more) { return margin == 0 || free_bytes_() >= margin + more; };
+  const DiskResult result = leaves(bytes) ? write() : DiskResult::full;
+  return result == DiskResult::ok && !leaves(0) ? DiskResult::full : result;
+}
+
+bool Reserve::take_from_margin(std::uint64_t bytes) {
+  const std::lock_guard lock(filling_);
+  if (margin_ < bytes) return false;
+  margin_ -= bytes;
+  return true;
 }
 
 // False if there is no room for all of it.
@@ -69,9 +89,12 @@ bool Reserve::fill() {
   if (held_ == wanted_) return true;
   const std::lock_guard lock(filling_);
   const std::uint64_t wanted = wanted_;
+  const std::uint64_t free = free_bytes_();
+  margin_ = std::min(margin_, free);
+  if (held_ + free - margin_ >= wanted) margin_ = 0;
   if (held_ >= wanted) return shrink_to(wanted), true;
   if (!file_) file_ = Fd(open(folder_.path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-  const std::uint64_t size = std::min(wanted, held_ + free_bytes());
+  const std::uint64_t size = std::min(wanted, held_ + free - margin_);
   if (!file_ || size == held_) return size == wanted;
   if (fallocate(file_.get(), 0, static_cast<off_t>(held_), static_cast<off_t>(size - held_)) < 0)
     return errno != ENOSPC && errno != EDQUOT && size == wanted;

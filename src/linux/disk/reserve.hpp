@@ -13,31 +13,35 @@ namespace tidelock {
 class Reserve {
  public:
   using Write = std::function<DiskResult()>;
+  using FreeBytes = std::function<std::uint64_t()>;
 
-  // It leaves the last `spare_bytes` of the disk alone.
-  Reserve(const Folder& folder, std::uint64_t spare_bytes) : folder_(folder), spare_bytes_(spare_bytes) {}
+  Reserve(const Folder& folder, FreeBytes free_bytes) : folder_(folder), free_bytes_(std::move(free_bytes)) {}
 
+  std::uint64_t held_bytes() const { return held_; }
   // Gives back what is no longer asked for, and takes what it can of the rest. One call at a time.
   void grant(const RoomRequests& requests);
-  // For this write the disk is full unless the reserve is whole.
-  DiskResult leave_to(const Write& write);
-  // And for this one, of so many bytes, unless some more is left for the others.
+  // For this write, of so many bytes, the disk is full unless the reserve is whole, or is short only of what it lent.
+  DiskResult leave_to(std::uint64_t bytes, const Write& write);
+  // And for this one unless some more is left for the others.
   DiskResult leave_more_to(std::uint64_t bytes, const Write& write);
-  // This one is tried again with room from the reserve, and no other write gets any of that.
+  // This one takes room from the reserve, rather than fail or take the others' last. No other write gets any of that.
   DiskResult lend_to(std::uint64_t bytes, const Write& write);
 
  private:
-  std::uint64_t free_bytes() const { return std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_; }
   bool grow(std::uint64_t bytes, std::uint64_t leaving_bytes);
+  std::uint64_t margin_after(std::uint64_t bytes) const;
+  DiskResult keep_margin(std::uint64_t bytes, const Write& write) const;
   bool fill();
+  bool take_from_margin(std::uint64_t bytes);
   void shrink_to(std::uint64_t bytes);
 
   const Folder& folder_;
-  std::uint64_t spare_bytes_;
+  FreeBytes free_bytes_;
   std::map<RunId, std::uint64_t> granted_;
   std::atomic<std::uint64_t> for_small_files_ = 0;
   std::atomic<std::uint64_t> wanted_ = 0;  // The sum of those.
   std::atomic<std::uint64_t> held_ = 0;
+  std::uint64_t margin_ = 0;  // What the others had when the loan began, and have not used since.
   std::shared_mutex lending_;
   std::mutex filling_;
   Fd file_;
