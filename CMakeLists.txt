@@ -69,6 +69,11 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
 target_compile_definitions(tidelock_linux INTERFACE TIDELOCK_VERSION="${PROJECT_VERSION}")
+find_library(IPSEC_MB IPSec_MB)  # Only for x86. Without it OpenSSL encrypts, at a third of the speed.
+if(IPSEC_MB)
+  target_link_libraries(tidelock_linux PRIVATE ${IPSEC_MB})
+  set_property(SOURCE src/linux/keys/gcm.cpp PROPERTY COMPILE_DEFINITIONS TIDELOCK_IPSEC_MB)
+endif()
 include(cmake/stage_code.cmake)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)

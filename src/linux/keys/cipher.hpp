@@ -2,10 +2,7 @@
 // repeated or moved fails just as one that is altered does.
 #pragma once
 
-#include "core/types.hpp"
-#include "linux/keys/public_key.hpp"
-
-struct evp_cipher_ctx_st;
+#include "linux/keys/gcm.hpp"
 
 namespace tidelock {
 
@@ -16,10 +13,11 @@ struct SessionKeys {
 
 class Cipher {
  public:
-  static constexpr std::size_t kTagBytes = 16;
+  static constexpr std::size_t kTagBytes = Gcm::kTagBytes;
 
   // A connection can carry terabytes in a night, so both ends move to a new key after every `bytes_per_key`.
-  explicit Cipher(const Digest& key, std::uint64_t bytes_per_key = 16 * kKiB * kMiB);
+  explicit Cipher(const Digest& key, std::uint64_t bytes_per_key = 16 * kKiB * kMiB,
+                  std::unique_ptr<Gcm> gcm = Gcm::fastest());
 
   // `to` gets the parts, encrypted, and then a tag that also covers `header`.
   void encrypt(ByteView header, const Buffers& parts, std::span<std::byte> to);
@@ -28,10 +26,8 @@ class Cipher {
 
  private:
   void begin(ByteView header, std::size_t size, bool encrypting);
-  void transform(ByteView from, std::byte* to);
-  bool finish();
 
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::unique_ptr<Gcm> gcm_;
   Digest key_;
   std::uint64_t bytes_per_key_;
   std::uint64_t bytes_left_ = 0;

@@ -95,6 +95,29 @@ TEST_F(Encrypted, BothEndsChangeKeysTogether) {
   }
 }
 
+TEST_F(Encrypted, EitherLibraryMakesTheSameBytesAndReadsTheOthers) {
+  Cipher fast(key, 100 * kKiB, Gcm::fastest());
+  Cipher portable(key, 100 * kKiB, Gcm::portable());
+  Cipher fast_reader(key, 100 * kKiB, Gcm::fastest());
+  Cipher portable_reader(key, 100 * kKiB, Gcm::portable());
+  for (std::size_t size = 0; size < 300 * kKiB; size += size < 1700 ? 1 : size / 3) {
+    const Buffer header = patterned(size % 20);
+    const Buffer plain = patterned(size, size);
+    std::vector<std::byte> one(size + Cipher::kTagBytes);
+    std::vector<std::byte> other = one;
+    fast.encrypt(header.view(),
+                 {plain.slice(0, size / 7), {}, plain.slice(size / 7, 1), plain.slice(std::min(size, size / 7 + 1))},
+                 one);
+    portable.encrypt(header.view(), {plain}, other);
+    ASSERT_TRUE(one == other) << size;
+    const bool is_altered = size % 5 == 4;
+    if (is_altered) other[size * 13 % one.size()] = one[size * 13 % one.size()] ^= std::byte{4};
+    ASSERT_EQ(portable_reader.decrypt(header.view(), one), !is_altered) << size;
+    ASSERT_EQ(fast_reader.decrypt(header.view(), other), !is_altered) << size;
+    ASSERT_TRUE(one == other && (is_altered || Buffer::copy_of(one).slice(0, size) == plain)) << size;
+  }
+}
+
 TEST(Handshake, AResponseCannotBeReplayedOrAltered) {
   const Challenge challenge{.nonce = random_digest()};
   const Response response = respond(key_of('a'), challenge, Lane::log);
