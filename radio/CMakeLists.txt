@@ -8,6 +8,8 @@ embed_stages(radio radio/stages/radio.hpp)
 file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp packets/*.cpp)
 add_library(tidelock_radio STATIC ${library_sources} ms/conversion.cpp)
 target_link_libraries(tidelock_radio PUBLIC tidelock_protocols erfa)
+# Their loops over every sample are written for the compiler to vectorise.
+set_property(SOURCE vdif/vdif_decoder.cpp packets/vdif_packets.cpp PROPERTY COMPILE_OPTIONS -O3)
 embed_page(tidelock_radio array_page_files web)
 
 configure_file(stages/frames.hpp ${PROJECT_BINARY_DIR}/include/tidelock/radio/frames.hpp COPYONLY)

@@ -24,6 +24,7 @@ struct Options {
   std::optional<std::uint16_t> station;
   double rate = 0;
   double lose = 0;
+  bool evenly = false;
 };
 
 struct Packetiser {
@@ -58,6 +59,12 @@ Packetiser packetiser_for(const Options& options, const radio::VdifOptions& stre
           std::bind_front(radio::make_vdif_packet, first, second_bytes)};
 }
 
+// A sleep costs more than a packet, and ends late. So packets go a millisecond's worth at a time, or else it spins.
+void wait_until(std::chrono::steady_clock::time_point due, bool exactly) {
+  if (due > std::chrono::steady_clock::now() + 1ms) std::this_thread::sleep_until(exactly ? due - 500us : due);
+  while (exactly && std::chrono::steady_clock::now() < due) std::this_thread::yield();
+}
+
 int digitise(const Options& options) {
   const Graph graph = options.frames.load();
   const std::size_t round_bytes = options.frames.round_bytes(graph);
@@ -79,10 +86,8 @@ int digitise(const Options& options) {
   std::chrono::steady_clock::time_point began;
   for (radio::Position sent = 0; std::fread(values.data(), values.size(), 1, stdin) == 1; sent += std::ssize(values)) {
     if (sent == 0) began = std::chrono::steady_clock::now();
-    // It sends a millisecond's worth at a time, since sleeping for each packet would cost more than sending it.
-    const auto due = began + from_seconds(static_cast<double>(sent) / bytes_per_s);
-    if (due > std::chrono::steady_clock::now() + 1ms) std::this_thread::sleep_until(due);
     const Buffer packet = packetiser.make(first + sent, values);
+    wait_until(began + from_seconds(static_cast<double>(sent) / bytes_per_s), options.evenly);
     for (const std::vector<UdpSender>& senders : copies) {
       if (!lost(random)) senders[(first + sent) / values.size() % senders.size()].send(packet.view());
     }
@@ -111,6 +116,9 @@ Action define(CLI::App& app) {
                  "When round 0 was sampled, in UTC; by default, the correlator's start");
   app.add_option("--rate", options->rate, "The most rounds a second; by default, real time")
       ->check(CLI::PositiveNumber);
+  // Shows what a receiver costs with a real digitiser. Off, since it takes a whole core; turn it on to measure one. See
+  // journal/frames/cost-of-a-byte.md.
+  app.add_flag("--evenly", options->evenly, "Space the packets evenly, and not in bursts; this takes a whole core");
   app.add_option("--lose", options->lose, "The share of packets to lose on the way")->check(CLI::Range(0.0, 1.0));
   return [options] { return digitise(*options); };
 }

@@ -13,6 +13,11 @@ namespace {
 constexpr int kMostCapturedInATurn = 4096;
 constexpr Duration kListingTime = 2s;  // For which streams are looked for, once it is clear that none will be taken.
 constexpr double kLeastSafeBufferSeconds = 0.1;
+constexpr Duration kIdlePeriod = 10ms;
+// To be woken for a packet costs several times as much as to read it. So they gather in the kernel for this long, but
+// only if its buffer could take all that a fast link brings meanwhile.
+constexpr Duration kLongestGathering = 4ms;
+constexpr double kFastLinkBytesPerSecond = 25e9 / 8;
 
 }  // namespace
 
@@ -79,11 +84,10 @@ void Intake::survey() {
 
 void Intake::listen() {
   std::vector<Address> addresses;
-  for (const UdpListener& socket : listeners_->sockets()) {
-    watches_.push_back(loop_->watch(socket.fd(), EPOLLIN, [this](std::uint32_t) { read_socket(); }));
-    addresses.push_back(socket.address());
-  }
-  ticker_.emplace(*loop_, 10ms, [this] { read_socket(); });
+  for (const UdpListener& socket : listeners_->sockets()) addresses.push_back(socket.address());
+  const auto room = static_cast<double>(listeners_->sockets().front().buffer_bytes());
+  gathering_ = std::min(kLongestGathering, from_seconds(room / kFastLinkBytesPerSecond));
+  await_packets();
   fmt::print(stderr, "listening on {}\n", fmt::join(addresses, ", "));
   const std::size_t buffer_bytes = addresses.size() * listeners_->sockets().front().buffer_bytes();
   if (static_cast<double>(buffer_bytes) >= kLeastSafeBufferSeconds * receiver_->bytes_per_s()) return;
@@ -93,12 +97,26 @@ void Intake::listen() {
       buffer_bytes / kKiB);
 }
 
+void Intake::await_packets() {
+  for (const UdpListener& socket : listeners_->sockets())
+    watches_.push_back(loop_->watch(socket.fd(), EPOLLIN, [this](std::uint32_t) { read_socket(); }));
+  ticker_.emplace(*loop_, kIdlePeriod, [this] { read_socket(); });
+}
+
 // Time moves on only with the packets, or when there are none, so a receiver that was paused gives none up for late.
 void Intake::read_socket() {
   const Time before = loop_->now();
-  if (listeners_->read(*loop_, before, [this](const radio::Datagram& datagram) { receiver_->take(datagram); }))
-    receiver_->sequencer().advance(before);
-  if (receiver_->sequencer().done()) end();
+  int packets = 0;
+  const bool is_emptied =
+      listeners_->read(*loop_, before, [&](const radio::Datagram& datagram) { ++packets, receiver_->take(datagram); });
+  if (is_emptied) receiver_->sequencer().advance(before);
+  if (receiver_->sequencer().done()) return end();
+  // Even a watch that asks for no events would cost the kernel something for each packet.
+  const bool gathers = packets > 0 && is_emptied && gathering_ >= kLongestGathering / 32;
+  if (gathers == watches_.empty()) return;
+  if (!gathers) return await_packets();
+  watches_.clear();
+  ticker_.emplace(*loop_, gathering_, [this] { read_socket(); });
 }
 
 // A file can wait, so it is read no faster than the backlog empties.

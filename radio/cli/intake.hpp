@@ -40,6 +40,7 @@ class Intake {
   };
 
   void listen();
+  void await_packets();
   void survey();
   void read_socket();
   void read_capture();
@@ -54,7 +55,8 @@ class Intake {
   bool lacks_declaration_ = false;  // And nothing shows that only one stream will come.
   EventLoop* loop_ = nullptr;
   radio::Receiver* receiver_ = nullptr;
-  std::vector<Watch> watches_;
+  std::vector<Watch> watches_;  // None while packets are flowing, and are read by the clock.
+  Duration gathering_{};
   std::optional<Ticker> ticker_;
   bool ended_ = false;
   bool adds_nothing_ = false;  // The feed was at `--until` from the start.

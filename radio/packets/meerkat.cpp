@@ -1,6 +1,9 @@
 #include "radio/packets/meerkat.hpp"
 
 #include <fmt/format.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #include <cmath>
 #include <cstring>
@@ -26,6 +29,34 @@ void unpack(ByteView packed, auto each) {
   }
 }
 
+#ifdef __x86_64__
+// Eight samples' levels, as the depacketiser's table has them. It reads 16 bytes.
+[[gnu::target("ssse3")]] __m128i eight_levels(const std::byte* packed, int shift) {
+  const __m128i pairs = _mm_shuffle_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(packed)),
+                                         _mm_setr_epi8(1, 0, 2, 1, 3, 2, 4, 3, 6, 5, 7, 6, 8, 7, 9, 8));
+  const __m128i values = _mm_srai_epi16(_mm_mullo_epi16(pairs, _mm_setr_epi16(1, 4, 16, 64, 1, 4, 16, 64)), 6);
+  const __m128i odd = _mm_and_si128(_mm_srai_epi16(values, shift), _mm_set1_epi16(shift > 0 ? 1 : 0));
+  const __m128i under_half = _mm_set1_epi16(static_cast<std::int16_t>(((1 << shift) - 1) / 2));
+  const __m128i levels = _mm_srai_epi16(_mm_add_epi16(_mm_add_epi16(values, under_half), odd), shift);
+  const __m128i magnitudes = _mm_xor_si128(values, _mm_srai_epi16(values, 15));
+  const __m128i flagged =
+      _mm_or_si128(_mm_cmpeq_epi16(magnitudes, _mm_set1_epi16(511)), _mm_cmpgt_epi16(levels, _mm_set1_epi16(127)));
+  // Packing makes a flag of whatever is below -127.
+  return _mm_or_si128(_mm_andnot_si128(flagged, levels), _mm_slli_epi16(flagged, 15));
+}
+
+// Returns how many groups it has done, which leaves the last few.
+[[gnu::target("ssse3")]] std::size_t narrow_in_vectors(ByteView packed, int shift, std::byte* to) {
+  std::size_t group = 0;
+  for (; (group + 2) * kGroupBytes + sizeof(__m128i) <= packed.size(); group += 4) {
+    const std::byte* from = &packed[group * kGroupBytes];
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(to + group * kGroupSamples),
+                     _mm_packs_epi16(eight_levels(from, shift), eight_levels(from + 2 * kGroupBytes, shift)));
+  }
+  return group;
+}
+#endif
+
 Buffer widen(ByteView packed) {
   return Buffer::build(packed.size() / kGroupBytes * kGroupSamples * 2, [&](std::span<std::byte> to) {
     unpack(packed, [to = to.data()](std::size_t i, std::uint32_t code) {
@@ -48,8 +79,12 @@ MeerkatDepacketiser::MeerkatDepacketiser(const MeerkatOptions& options) : option
 
 Buffer MeerkatDepacketiser::narrow(ByteView packed, Tally& tally) const {
   return Buffer::build(packed.size() / kGroupBytes * kGroupSamples, [&](std::span<std::byte> to) {
-    unpack(packed,
-           [to = to.data(), levels = levels_.data()](std::size_t i, std::uint32_t code) { to[i] = levels[code]; });
+    std::size_t done = 0;
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("ssse3")) done = narrow_in_vectors(packed, static_cast<int>(options_.shift), to.data());
+#endif
+    unpack(packed.subspan(done * kGroupBytes), [rest = to.data() + done * kGroupSamples, levels = levels_.data()](
+                                                   std::size_t i, std::uint32_t code) { rest[i] = levels[code]; });
     if (std::memchr(to.data(), std::to_integer<int>(kFlagByte), to.size()) == nullptr) return;
     tally.saturated += std::ranges::count(to, kFlagByte);
     // A feed flags its voltages two at a time.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <cmath>
 #include <cstring>
 
@@ -10,6 +11,7 @@
 namespace tidelock::radio {
 namespace {
 
+static_assert(std::endian::native == std::endian::little);
 constexpr int kHalfStep = 3;                     // With 4 bits.
 constexpr std::int64_t kEnoughToJudge = 10'000;  // The mean of so much noise is within 0.5 of its true value.
 constexpr std::int64_t kMostSummed = 1'000'000;
@@ -33,8 +35,29 @@ int level_of(int code, std::uint32_t bits, bool symmetric) {
 
 // To negate every other value conjugates complex samples, and mirrors the band of real ones.
 void turn_over(std::span<std::byte> values) {
-  for (std::size_t i = 1; i < values.size(); i += 2)
-    values[i] = static_cast<std::byte>(-std::to_integer<int>(values[i]));
+  for (std::size_t i = 0; i + 1 < values.size(); i += 2) {
+    std::uint16_t pair = 0;
+    std::memcpy(&pair, &values[i], sizeof pair);
+    pair = (pair & 0xFF) - (pair & 0xFF00);
+    std::memcpy(&values[i], &pair, sizeof pair);
+  }
+}
+
+// These two give level_of() by sums on bytes, which take a vector at a time where a table would take one.
+void expand_8_bits(ByteView payload, const VdifChoice& choice, std::byte* values) {
+  const std::uint8_t sign = choice.twos_complement ? 0x80 : 0;
+  for (const std::byte byte : payload)
+    *values++ = static_cast<std::byte>(std::max<std::uint8_t>(std::to_integer<std::uint8_t>(byte) ^ sign, 1) ^ 0x80);
+}
+
+void expand_4_bits(ByteView payload, const VdifChoice& choice, std::byte* values) {
+  const std::byte signs{static_cast<std::uint8_t>(choice.twos_complement ? 0x88 : 0)};
+  const int lowest = level_of(0, 4, choice.symmetric);
+  for (const std::byte byte : payload) {
+    const auto codes = std::to_integer<std::uint8_t>(byte ^ signs);
+    *values++ = static_cast<std::byte>(lowest + 2 * kHalfStep * (codes & 15));
+    *values++ = static_cast<std::byte>(lowest + 2 * kHalfStep * (codes >> 4));
+  }
 }
 
 }  // namespace
@@ -89,8 +112,8 @@ bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<s
   switch (format.channels == 1 ? bits_ : 0) {
     case 1: expand<8>(payload, values.data()); break;
     case 2: expand<4>(payload, values.data()); break;
-    case 4: expand<2>(payload, values.data()); break;
-    case 8: expand<1>(payload, values.data()); break;
+    case 4: expand_4_bits(payload, choice_, values.data()); break;
+    case 8: expand_8_bits(payload, choice_, values.data()); break;
     default:
       for (std::size_t part = 0; part < format.parts; ++part) {
         std::uint64_t bit = (std::uint64_t{choice_.channel} * format.parts + part) * bits_;

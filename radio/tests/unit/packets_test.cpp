@@ -437,6 +437,26 @@ TEST_F(Spead, SamplesAreRoundedToEvenAndWhatSaturatesIsFlaggedAndCounted) {
   EXPECT_EQ(tally, (Tally{.saturated = 2}));
 }
 
+TEST_F(Spead, ALongHeapGivesWhatItsGroupsGiveAloneForEveryCodeAndShift) {
+  std::vector<std::byte> packed;
+  for (std::uint64_t code = 0; code < 1024; ++code) {
+    for (int place = 0; place < 5; ++place) {  // Beside zeros, so that no other's flag hides it.
+      for (int shift = 32; shift >= 0; shift -= 8)
+        packed.push_back(static_cast<std::byte>(code << 10 * place >> shift));
+    }
+  }
+  const auto values_of = [&](ByteView groups) {
+    const std::array<SpeadItem, 3> items = {{{0x1600, true, 0}, {0x3101, true, 0}, {0x3300, false, 0}}};
+    return take(make_spead_packet(1, items, groups)).value().values;
+  };
+  for (std::uint32_t shift = 0; shift <= 4; ++shift) {
+    format = MeerkatDepacketiser({.first_sample = 0, .shift = shift});
+    Buffers alone;
+    for (std::size_t at = 0; at < packed.size(); at += 5) alone.push_back(values_of(std::span(packed).subspan(at, 5)));
+    EXPECT_TRUE(values_of(packed) == Buffer::join(alone)) << shift;
+  }
+}
+
 TEST_F(Spead, WideSamplesKeepEveryBit) {
   format = MeerkatDepacketiser({.first_sample = 0, .wide = true});
   const Samples samples = take(packet()).value();

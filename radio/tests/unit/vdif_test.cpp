@@ -89,6 +89,28 @@ TEST(Vdif, SamplesAreOffsetBinaryFromTheLowBitsUp) {
   EXPECT_THAT(decoded({}, {{.twos_complement = true}}), ElementsAre(30, -76, 0, -1));
 }
 
+TEST(Vdif, AStreamOfOneChannelGivesWhatThatChannelGivesAmongTwo) {
+  for (const std::uint32_t bits : {4, 8}) {
+    for (int variant = 0; variant < 8; ++variant) {
+      const VdifChoice choice{
+          .twos_complement = (variant & 1) != 0, .symmetric = (variant & 2) != 0, .lower_sideband = (variant & 4) != 0};
+      Frame one{.bits = bits, .complex = true, .payload = {}};
+      Frame two{.bits = bits, .complex = true, .log_channels = 1, .payload = {}};
+      for (int i = 0; i < 1000; ++i) {  // Every byte, among enough middling ones that it is not clipped.
+        const auto byte = static_cast<char>(i % 3 == 0 ? i / 3 : 0x4B);
+        one.payload += byte;
+        two.payload += byte;
+        if (bits == 4 || i % 2 == 1) two.payload += std::string(bits / 4, 'x');
+      }
+      const VdifOptions options{.choice = choice, .sample_rate = 1000, .round_bytes = 8};
+      const Values values = convert(one.bytes(), options);
+      EXPECT_EQ(values.size(), 8000 / bits);
+      EXPECT_EQ(std::ranges::count(values, kFlag), 0);
+      EXPECT_EQ(values, convert(two.bytes(), options)) << bits << " bits, variant " << variant;
+    }
+  }
+}
+
 TEST(Vdif, FourBitsHaveNoOffsetUnderEitherConventionAndTheWrongOneIsPointedOut) {
   const auto advice = [](char two_codes, VdifChoice choice) {
     std::int64_t sum = 0;
