@@ -15,7 +15,10 @@ class Listener {
 
   std::uint16_t port() const { return local_port(socket_); }
   // The network may belong to another thread's loop. It must exist for as long as this listener's loop runs.
-  void route(Lane lane, TcpNetwork& network) { routes_.at(static_cast<std::size_t>(lane)) = &network; }
+  void route(Lane lane, TcpNetwork& network) {
+    routes_.at(static_cast<std::size_t>(lane)) = &network;
+    if (lane == Lane::log) route(Lane::shared_log, network);
+  }
   void waive_encryption() { encrypt_ = false; }
 
  private:

@@ -15,7 +15,10 @@ struct StripeHello {
   std::uint8_t index = 0;
   Lane lane{};
   TL_FIELDS(connection, index, lane)
-  void check() const { well_formed(index < StripedConnection::kStripes && lane < Lane::stripe, "an absurd stripe"); }
+  void check() const {
+    well_formed(index < StripedConnection::kStripes && lane != Lane::stripe && lane <= Lane::shared_log,
+                "an absurd stripe");
+  }
 };
 
 std::size_t weight_of(const Message& message) { return sizeof message + message.head.size() + message.body.size(); }

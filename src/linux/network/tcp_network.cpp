@@ -1,6 +1,7 @@
 #include "linux/network/tcp_network.hpp"
 
 #include "linux/network/local_connection.hpp"
+#include "linux/network/shared_bodies.hpp"
 #include "linux/network/tcp_connection.hpp"
 #include "linux/os/limits.hpp"
 
@@ -13,6 +14,7 @@ TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_t
     : loop_(loop), key_(key), resolver_(loop), joiner_(loop, std::bind_front(&TcpNetwork::offer, this)) {
   keep_freed_memory();
   server(Lane::stripe) = std::bind_front(&StripeJoiner::adopt, &joiner_);
+  server(Lane::shared_log) = [this](ConnectionPtr inner) { offer(Lane::log, accept_shared_bodies(std::move(inner))); };
   while (socket_threads_.size() < socket_threads) socket_threads_.emplace_back(loop, "sockets");
 }
 
@@ -40,8 +42,11 @@ ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
 
 ConnectionPtr TcpNetwork::dial_wide(const Address& address, Lane lane) {
   const auto name = HostPort::parse(address);
-  if (address == own_address_ || !name || is_loopback(name->host) || !key_.may_write()) return dial(address, lane);
-  return StripedConnection::dial(loop_, *this, address, lane);
+  if (address == own_address_ || !name || !key_.may_write()) return dial(address, lane);
+  const auto dial_on = [&](Lane inner) {
+    return is_loopback(name->host) ? dial(address, inner) : StripedConnection::dial(loop_, *this, address, inner);
+  };
+  return lane == Lane::log ? share_bodies(dial_on(Lane::shared_log)) : dial_on(lane);
 }
 
 void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { server(lane) = std::move(accept); }

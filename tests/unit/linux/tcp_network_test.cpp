@@ -52,16 +52,16 @@ struct Tcp : testing::Test {
   std::list<Peer> accepted;
 };
 
-// The same promises hold over a socket, over several, and in memory.
-enum class Way { socket, striped, in_memory };
+// The same promises hold over a socket, over several, beside shared memory, and in memory.
+enum class Way { socket, striped, shared, in_memory };
 struct EitherWay : Tcp, testing::WithParamInterface<Way> {
   EitherWay() { network.set_own_address(GetParam() == Way::in_memory ? address() : ""); }
   ConnectionPtr dial(Lane lane) {
     if (GetParam() == Way::striped) return StripedConnection::dial(loop, network, address(), lane);
-    return network.dial(address(), lane);
+    return GetParam() == Way::shared ? network.dial_wide(address(), lane) : network.dial(address(), lane);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Ways, EitherWay, testing::Values(Way::socket, Way::striped, Way::in_memory));
+INSTANTIATE_TEST_SUITE_P(Ways, EitherWay, testing::Values(Way::socket, Way::striped, Way::shared, Way::in_memory));
 
 TEST_P(EitherWay, MessagesOfAllSizesArriveWholeAndInOrder) {
   const Peer client(dial(Lane::log));

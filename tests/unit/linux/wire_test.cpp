@@ -157,7 +157,7 @@ TEST(Handshake, OneReaderCannotPoseAsAnAgentToAnother) {
 }
 
 TEST(Handshake, AReadOnlyKeyOpensNoLaneThatIsForAgents) {
-  for (const Lane lane : {Lane::frames, Lane::echo, Lane::stripe}) {
+  for (const Lane lane : {Lane::frames, Lane::echo, Lane::stripe, Lane::shared_log}) {
     EXPECT_TRUE(judge(key_of('a'), {}, respond(key_of('a'), {}, lane)));
     EXPECT_FALSE(judge(key_of('a'), {}, respond(key_of('a').read_only(), {}, lane)));
   }
