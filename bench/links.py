@@ -62,10 +62,9 @@ def main():
     parser.add_argument("--rate", default="max")
     parser.add_argument("--pacing", default="elastic")
     parser.add_argument("--rounds", type=int, default=100_000)
-    parser.add_argument("--socket-threads", help="for each agent")
     options = parser.parse_args()
     graph = corner_turn(options)
-    with Cluster(options.machines, ["--socket-threads", options.socket_threads] if options.socket_threads else []) as cluster:
+    with Cluster(options.machines) as cluster:
         run = Observation(cluster, graph, options.rounds, "--pacing", options.pacing, rate=options.rate)
         samples = []
         for share in (0.2, 0.8):

@@ -17,6 +17,11 @@ ROOT = Path(__file__).resolve().parent.parent
 BUGS = {
     "head acknowledges before its own fsync": (
         "log/fanout.cpp", "member == 0 ? std::max(tail_.first, replica_.synced_end())", "member == 0 ? end_"),
+    "send batches as they are coded, in any order": (
+        "log/fanout.cpp", "early_.extract(sent_end_)", "early_.extract(first)"),
+    "publish slots before they are filled": (
+        "agent/cell/pumps.cpp", "  if (!is_copying_) return publish(copy());",
+        "  if (!is_copying_) return publish(copy());\n  publish(ring_.written() + bytes / ring_.place().frame_bytes);"),
     "follower acknowledges before fsync": (
         "log/follower.hpp", "std::max(*first_, replica_.synced_end())", "received_"),
     "acknowledge with one copy": (

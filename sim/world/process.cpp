@@ -30,6 +30,20 @@ void Process::run_elsewhere(Task work, Task done) {
   after(Duration(random() % longest.count()), std::move(done));
 }
 
+// Whatever the size, since frames are small here.
+bool Process::would_share(std::size_t /*bytes*/) {
+  return world_.weather().busy_share > 0 && world_.random().chance(world_.weather().busy_share);
+}
+
+// The work is put off too, so that it must own what it touches.
+void Process::run_beside(Task work, Task done) {
+  const Duration longest = random() % 32 == 0 ? 5ms : 100us;
+  after(Duration(random() % longest.count()), [work = std::move(work), done = std::move(done)] {
+    work();
+    done();
+  });
+}
+
 void Process::kill() {
   if (!std::exchange(alive_, false)) return;
   world_.fabric().drop(*this);

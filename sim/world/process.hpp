@@ -61,11 +61,13 @@ class Process final : public Loop {
   std::uint64_t random() override;
   void after(Duration delay, Task task) override;
   void post(Task task) override;
+  bool would_share(std::size_t bytes) override;
 
  private:
   friend class World;
 
   void run_elsewhere(Task work, Task done) override;
+  void run_beside(Task work, Task done) override;
   void deliver(Task task);
   void run(const Task& task);
   void work_off_backlog();

@@ -36,6 +36,7 @@ Weather Weather::draw(Random& random) {
   weather.etcd_silence_chance = maybe_one_in(random, 20, 1000);
   weather.etcd_timeout = random.between(500ms, 3s);
   weather.most_drift_ppm = random.any_scale(1, 10'000);
+  weather.busy_share = std::array{0.0, 0.0, 0.5, 1.0}[weather.bytes_per_second % 4];
   return weather;
 }
 

@@ -34,6 +34,7 @@ struct Weather {
   Duration etcd_timeout = 2s;
 
   std::uint64_t most_drift_ppm = 0;
+  double busy_share = 0;  // Of the jobs that a loop could do itself, how many it shares with other cores.
 
   // Each kind of trouble is absent from many seeds, so that no kind always hides the others.
   static Weather draw(Random& random);

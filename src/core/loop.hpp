@@ -4,6 +4,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "core/types.hpp"
@@ -28,26 +29,47 @@ class Loop {
   // it owns or what nothing changes. `done` gets its result on the loop, and what it threw is thrown there instead.
   template <class Work, class Done>
   void offload(Work work, Done done) {
-    struct Outcome {
-      std::invoke_result_t<Work> result;
-      std::exception_ptr error;
-    };
-    const auto outcome = std::make_shared<Outcome>();
-    const auto try_it = [outcome, work = std::move(work)] {
-      try {
-        outcome->result = work();
-      } catch (...) {
-        outcome->error = std::current_exception();
-      }
-    };
-    run_elsewhere(try_it, [outcome, done = std::move(done)]() mutable {
-      if (outcome->error) std::rethrow_exception(outcome->error);
-      done(std::move(outcome->result));
-    });
+    hand_over(&Loop::run_elsewhere, std::move(work), std::move(done));
+  }
+
+  // Whether the loop is so busy that a short job on that many bytes had better be done on another core.
+  virtual bool would_share(std::size_t bytes) = 0;
+  // For such a job, under the rules of offload(). Jobs run side by side, and may end in any order.
+  template <class Work, class Done>
+  void share(Work work, Done done) {
+    hand_over(&Loop::run_beside, std::move(work), std::move(done));
+  }
+  // The same if it would share them. Otherwise both run inside the call.
+  template <class Work, class Done>
+  void do_or_share(std::size_t bytes, Work work, Done done) {
+    would_share(bytes) ? share(std::move(work), std::move(done)) : done(work());
   }
 
  private:
+  template <class Work, class Done>
+  void hand_over(void (Loop::*run)(Task, Task), Work work, Done done) {
+    struct Job {
+      Work work;
+      Done done;
+      std::optional<std::invoke_result_t<Work&>> result;
+      std::exception_ptr error;
+    };
+    const auto job = std::make_shared<Job>(Job{std::move(work), std::move(done), {}, {}});
+    const auto try_it = [job] {
+      try {
+        job->result.emplace(job->work());
+      } catch (...) {
+        job->error = std::current_exception();
+      }
+    };
+    (this->*run)(try_it, [job] {
+      if (job->error) std::rethrow_exception(job->error);
+      job->done(std::move(*job->result));
+    });
+  }
+
   virtual void run_elsewhere(Task work, Task done) = 0;
+  virtual void run_beside(Task work, Task done) = 0;
 };
 
 // Drops the callbacks of an object that is gone. Make it a member, and wrap whatever captures `this`.

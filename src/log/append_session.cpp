@@ -58,7 +58,7 @@ void AppendSession::advance() {
   if (gap_) return head_.was_head_at(gap_->probe) ? refuse(Refusal::gap, gap_->end) : void();
   while (!waiting_.empty() && settle_known_rounds() && head_.has_room()) {
     reader_.reset();
-    head_.append(waiting_.front().view());
+    head_.append(waiting_.front());
     head_.note_flagged(flagged_.within({next_, head_.end()}));
     consume(head_.end() - next_);
   }

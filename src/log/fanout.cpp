@@ -28,7 +28,8 @@ Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, 
                const Round& committed, const Round& furthest_read, Task on_change)
     : access_(access),
       tail_(std::move(tail)),
-      coder_(access.directory.run, log, tail_.epoch, access.directory.logs[log].frame_bytes, tail_.ensemble.code),
+      coder_(std::make_shared<ErasureCoder>(access.directory.run, log, tail_.epoch,
+                                            access.directory.logs[log].frame_bytes, tail_.ensemble.code)),
       replica_(replica),
       witness_(witness),
       committed_(committed),
@@ -37,6 +38,7 @@ Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, 
       most_backlog_(std::max<Round>(kLeastBacklog, tuning.backlog_bytes / frame_bytes())),
       has_spare_memory_(tuning.has_spare_memory),
       end_(tail_.first),
+      sent_end_(tail_.first),
       recent_(memory_for(tail_, access.directory, tuning)),
       ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {
   // Only a forged plan can ask for this, and to obey would give one round two values.
@@ -63,18 +65,30 @@ std::size_t Fanout::slowest() const {
 
 bool Fanout::backlog_is_full() const { return end_ - synced_end(slowest()) >= most_backlog_; }
 
-void Fanout::append(ByteView frames) {
-  const RecordFormat& format = coder_.format(kWhole);
-  const Frames batch{end_, format, format.make(end_, frames, committed_)};
-  end_ = batch.end();
-  const std::vector<Frames> shards = coder_.encode(batch);
-  for (std::size_t member = 0; member < shards.size(); ++member) {
-    if (member == laggard_) continue;
-    member == 0 ? replica_.store(batch.first, shards[0].records) : links_[member - 1].send_records(shards[member]);
-  }
-  recent_.add(batch);
-  shed();
+void Fanout::append(const Buffer& frames) {
+  const Round first = std::exchange(end_, end_ + frames.size() / frame_bytes());
+  const auto code = [coder = coder_, first, frames, committed = committed_] {
+    const RecordFormat& format = coder->format(kWhole);
+    const Frames whole{first, format, format.make(first, frames.view(), committed)};
+    return Coded{whole, coder->encode(whole)};
+  };
+  access_.loop.do_or_share(frames.size(), code, life_.guard([this](Coded batch) { distribute(std::move(batch)); }));
   if (backlog_is_full()) ticker_.set_period(kBusyPeriod);
+}
+
+void Fanout::distribute(Coded batch) {
+  const Round first = batch.whole.first;
+  early_.emplace(first, std::move(batch));
+  while (const auto next = early_.extract(sent_end_)) {
+    const auto& [whole, shards] = next.mapped();
+    for (std::size_t member = 0; member < shards.size(); ++member) {
+      if (member == laggard_) continue;
+      member == 0 ? replica_.store(whole.first, shards[0].records) : links_[member - 1].send_records(shards[member]);
+    }
+    recent_.add(whole);
+    sent_end_ = whole.end();
+  }
+  shed();
 }
 
 std::array<Round, Code::kWidest> Fanout::synced_ends(bool needs_plan) const {
@@ -149,7 +163,7 @@ RecentRecords Fanout::bequeath(Round end) {
 }
 
 void Fanout::inherit(RecentRecords earlier) {
-  if (earlier.end() == tail_.first && std::min(recent_.first(), end_) == tail_.first)
+  if (earlier.end() == tail_.first && std::min(recent_.first(), sent_end_) == tail_.first)
     recent_.inherit(std::move(earlier));
 }
 

@@ -26,7 +26,7 @@ class Fanout {
   MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
   void add_member_lags(std::vector<MemberLag>& lags) const;
 
-  void append(ByteView frames);
+  void append(const Buffer& frames);
   // How far w members have synced. For a tail, only those count whose disks say that it is the tail, or a recovery
   // might not hear of it.
   Round quorum_end(bool is_tail) const;
@@ -48,7 +48,13 @@ class Fanout {
   void inherit(RecentRecords earlier);
 
  private:
-  std::size_t frame_bytes() const { return coder_.format(kWhole).frame_bytes(); }
+  struct Coded {
+    Frames whole;
+    std::vector<Frames> shards;  // By member.
+  };
+
+  void distribute(Coded batch);
+  std::size_t frame_bytes() const { return coder_->format(kWhole).frame_bytes(); }
   Round synced_end(std::size_t member) const;
   std::array<Round, Code::kWidest> synced_ends(bool needs_plan) const;  // The furthest first.
   std::size_t slowest() const;
@@ -58,7 +64,7 @@ class Fanout {
 
   LogAccess access_;
   Tail tail_;
-  ErasureCoder coder_;
+  std::shared_ptr<const ErasureCoder> coder_;
   Replica& replica_;
   Witness& witness_;
   const Round& committed_;
@@ -68,6 +74,8 @@ class Fanout {
   Round most_backlog_;
   bool (*has_spare_memory_)();
   Round end_;
+  Round sent_end_;                // The rounds from there to `end_` are being coded, on other cores.
+  std::map<Round, Coded> early_;  // Those that are ready before their turn.
   bool has_plan_ = false;
   Round to_witness_ = 0;
   Round asked_to_witness_ = 0;

@@ -31,14 +31,16 @@ void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done d
 void Fetcher::ask_next(bool may_come_back) {
   asking_ = !sources_.empty();
   if (!asking_) {
-    return access_.loop.post(
-        life_.guard([this] { std::exchange(done_, nullptr)({.next_held = next_held_}, frames_of({})); }));
+    return access_.loop.post(life_.guard([this] {
+      std::exchange(done_, nullptr)({.next_held = next_held_}, {request_.rounds.first, format(), {}});
+    }));
   }
 
   const Member source = access_.directory.member(sources_.back());
   sources_.pop_back();
   if (!connection_ || source != source_) turn_to(source, may_come_back);
   request_.to = source.incarnation;
+  request_.is_near = source.machine == access_.self;
   send(*connection_, request_);
   asked_at_ = access_.loop.now();
   if (!std::exchange(watching_, true)) access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));
@@ -61,21 +63,25 @@ void Fetcher::turn_to(Member source, bool may_come_back) {
   };
 }
 
-Frames Fetcher::frames_of(const Buffer& records) const {
-  const RecordFormat format(request_.run, request_.log, request_.epoch,
-                            code_.shard_bytes(request_.shard, access_.directory.logs[request_.log].frame_bytes),
-                            request_.shard);
-  const Round first = request_.rounds.first;
-  return {first, format, format.sound_prefix(first, format.slice(records, 0, request_.rounds.count()))};
+RecordFormat Fetcher::format() const {
+  return {request_.run, request_.log, request_.epoch,
+          code_.shard_bytes(request_.shard, access_.directory.logs[request_.log].frame_bytes), request_.shard};
 }
 
 void Fetcher::receive(const Message& message) {
   well_formed(asking_, "an answer to nothing");
   const auto answer = expect<Fetched>(message);
-  const Frames frames = frames_of(message.body);
+  asking_ = false;
+  const auto verify = [format = format(), rounds = request_.rounds, records = message.body] {
+    return Frames{rounds.first, format, format.sound_prefix(rounds.first, format.slice(records, 0, rounds.count()))};
+  };
+  access_.loop.do_or_share(message.body.size(), verify,
+                           life_.guard([this, answer](const Frames& frames) { take(answer, frames); }));
+}
+
+void Fetcher::take(const Fetched& answer, const Frames& frames) {
   next_held_ = std::min(next_held_, std::max(answer.next_held, request_.rounds.first + 1));
   if (frames.records.empty() && !answer.from_head) return ask_next(answer.next_held < request_.rounds.end);
-  asking_ = false;
   std::exchange(done_, nullptr)(answer, frames);
 }
 

@@ -39,7 +39,8 @@ class Fetcher {
   void turn_to(Member source, bool may_come_back);
   void receive(const Message& message);
   void watch();
-  Frames frames_of(const Buffer& records) const;
+  void take(const Fetched& answer, const Frames& frames);
+  RecordFormat format() const;
 
   LogAccess access_;
   Fetch request_;

@@ -72,21 +72,31 @@ void Gatherer::ask_another() {
     if (frames.records.empty()) return ask_another();
     shards_.emplace(shard, frames);
     if (shards_.size() < segment_.code.k) return;
-    finish(coder().decode(shards_, wanted_));
+    const auto decode = [coder = coder(), shards = stop_asking(), wanted = wanted_] {
+      return coder.decode(shards, wanted);
+    };
+    access_.loop.do_or_share(
+        frames.records.size() * segment_.code.k, decode,
+        life_.guard([this](const Frames& decoded) { std::exchange(done_, nullptr)(decoded, next_held_); }));
   };
   fetchers_.try_emplace(shard, access_)
       .first->second.fetch(request(shard), machines_with(segment_, shard), take, segment_.code);
 }
 
-void Gatherer::finish(const Frames& frames) {
+std::map<Shard, Frames> Gatherer::stop_asking() {
   hedge_.renew();
   has_decoded_ = !shards_.empty();
   unasked_.clear();
-  for (const auto& [shard, given] : std::exchange(shards_, {})) slow_.erase(shard);
+  for (const auto& [shard, given] : shards_) slow_.erase(shard);
   for (const auto& [shard, fetcher] : fetchers_) {
     if (fetcher.busy()) slow_.insert(shard);
   }
   std::erase_if(fetchers_, [](const auto& each) { return each.second.busy(); });
+  return std::exchange(shards_, {});
+}
+
+void Gatherer::finish(const Frames& frames) {
+  stop_asking();
   std::exchange(done_, nullptr)(frames, next_held_);
 }
 

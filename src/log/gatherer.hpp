@@ -27,6 +27,7 @@ class Gatherer {
   void ask_for_copy(Shard shard, const Task& otherwise);
   void ask_for_shards();
   void ask_another();
+  std::map<Shard, Frames> stop_asking();  // Gives the shards that have come.
   void finish(const Frames& frames);
 
   LogAccess access_;
@@ -43,6 +44,7 @@ class Gatherer {
   std::map<Shard, Frames> shards_;
   std::set<Shard> slow_;  // They have lost a race, and are asked last from then on.
   Lifetime hedge_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

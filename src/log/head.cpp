@@ -34,7 +34,7 @@ MachineId Head::laggard() const {
   return tail_->laggard() == kNoMachine && successor_ ? successor_->laggard() : tail_->laggard();
 }
 
-void Head::append(ByteView frames) {
+void Head::append(const Buffer& frames) {
   const Round first = end();
   tail_->append(frames);
   if (successor_) successor_->append(frames);

@@ -31,7 +31,7 @@ class Head {
   Round heard() const { return heard_; }
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
-  void append(ByteView frames);
+  void append(const Buffer& frames);
   void note_flagged(const RoundSet& rounds) { uncommitted_flags_.add(rounds); }
   Round flagged() const { return flagged_; }  // How many of those it has committed in this epoch.
   // Whether the plan on its own disk has its epoch as the tail.

@@ -97,7 +97,8 @@ struct Fetch {
   Shard shard = kWhole;
   bool urgent = false;  // Otherwise old rounds are read with what the holder's live runs leave over.
   Incarnation to = 0;
-  TL_FIELDS(run, to, log, epoch, rounds, follow, shard, urgent)
+  bool is_near = false;  // It is on the holder's machine, where asking again costs less than joining batches.
+  TL_FIELDS(run, to, log, epoch, rounds, follow, shard, urgent, is_near)
 };
 
 // Holder to reader. The body is records from the first round asked for; perhaps none.

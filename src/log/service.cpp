@@ -4,6 +4,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kTickPeriod = 500ms;
 constexpr Duration kUseMemory = 5s;
+constexpr std::size_t kWorthAnAnswerBytes = 64 * kKiB;
 
 // Such a file is a stray, and must not decide the size of the records in the others.
 bool contradicts(const LogFileName& name, const LogLayout& log) {
@@ -173,6 +174,7 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait, bo
   if (head != nullptr && spectator) head->note_audience();
   Buffers recent =
       request.shard == kWhole && (head != nullptr || replica == nullptr) ? held->recent(rounds) : Buffers{};
+  if (request.is_near && !recent.empty() && recent[0].size() >= kWorthAnAnswerBytes) recent.resize(1);
   if (replica == nullptr || (!recent.empty() && (request.follow || spectator)))
     return session.reply(answer, std::move(recent));
   const Rounds batch = replica->readable(rounds);

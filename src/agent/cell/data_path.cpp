@@ -29,7 +29,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
     if (plan.logs[log].borrowed) {
       borrow(access, graph, plan, lenders, log, listener);
     } else if (graph.is_feed(log)) {
-      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), plan.last_round());
+      feeds_.try_emplace(log, access, log, region_, placed.ring, plan.last_round());
     } else {
       outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, std::bind_front(listener.on_refused, log));
     }
@@ -85,7 +85,7 @@ void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, co
   const Ring ring(*region_, wiring_.logs.at(log).ring);
   const Round end = plan.end_of(graph.log(log).node);
   if (graph.is_feed(log))
-    return void(feeds_.try_emplace(log, lent, theirs, ring, region_->bell(kAgentBell), end, rerun ? end : 0));
+    return void(feeds_.try_emplace(log, lent, theirs, region_, ring.place(), end, rerun ? end : 0));
   // The rounds between the checkpoint and the span are compared too, if they are still there.
   const Round first = lender.logs[theirs].keeps({ring.read(), rerun->span.first}) ? 0 : rerun->span.first;
   comparisons_.try_emplace(log, lent, theirs, ring, Rounds{first, end}, std::bind_front(listener.on_difference, log));

@@ -13,6 +13,17 @@ void ReadAhead::pop() {
   if (++next_ == fetched_.front().end()) fetched_.pop_front();
 }
 
+std::vector<Frames> ReadAhead::take(Round end) {
+  std::vector<Frames> taken;
+  while (!empty() && next_ < end) {
+    const Frames& batch = fetched_.front();
+    taken.push_back({next_, batch.format, batch.format.slice(batch.records, next_ - batch.first, end - next_)});
+    next_ = taken.back().end();
+    if (next_ == batch.end()) fetched_.pop_front();
+  }
+  return taken;
+}
+
 void ReadAhead::top_up() {
   // What was committed long ago comes from disks, in larger batches and later.
   const std::size_t enough_bytes = (reader_.is_behind(unread_.first) ? 4 : 1) * kLogBatchBytes;
@@ -28,23 +39,42 @@ void ReadAhead::top_up() {
   });
 }
 
-FeedPump::FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end, Round committed)
-    : ring_(ring), bell_(bell), frames_(access, log, {ring.written(), end}, committed, [this] { pump(); }) {}
+FeedPump::FeedPump(LogAccess access, LogId log, RegionPtr region, const RingPlace& ring, Round end, Round committed)
+    : loop_(access.loop),
+      region_(std::move(region)),
+      ring_(*region_, ring),
+      frames_(access, log, {ring_.written(), end}, committed, [this] { pump(); }) {}
 
 void FeedPump::fill_ring() {
-  Round next = ring_.written();
-  for (const Round room_end = ring_.room_end(); next < room_end && !frames_.empty(); frames_.pop())
-    std::memcpy(ring_.slot(next++), frames_.front().data(), frames_.front().size());
-  if (next > ring_.written()) {
-    ring_.publish_written(next);
-    ring_.notify_reader();
-  }
+  if (is_copying_) return;
+  std::vector<Frames> batches = frames_.take(ring_.room_end());
+  if (batches.empty()) return;
+  const std::size_t bytes = (batches.back().end() - batches.front().first) * ring_.place().frame_bytes;
+  auto copy = [keeps_slots = region_, ring = ring_, batches = std::move(batches)] {
+    for (const Frames& batch : batches) {
+      for (Round round = batch.first, end = batch.end(); round < end; ++round)
+        copy_bytes(batch.at(round), ring.slot(round));
+    }
+    return batches.back().end();
+  };
+  is_copying_ = loop_.would_share(bytes);
+  if (!is_copying_) return publish(copy());
+  loop_.share(std::move(copy), life_.guard([this](Round end) {
+    is_copying_ = false;
+    publish(end);
+    pump();
+  }));
+}
+
+void FeedPump::publish(Round end) {
+  ring_.publish_written(end);
+  ring_.notify_reader();
 }
 
 void FeedPump::pump() {
   fill_ring();
-  if (!frames_.empty()) {  // Otherwise there is no need to hear of every frame that the node takes.
-    bell_.waiting_for = kRoomForInput;
+  if (!frames_.empty() && !is_copying_) {  // Otherwise there is no need to hear of every frame that the node takes.
+    region_->bell(kAgentBell).waiting_for = kRoomForInput;
     fill_ring();
   }
   frames_.top_up();

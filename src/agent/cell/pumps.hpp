@@ -19,6 +19,7 @@ class ReadAhead {
   Round end() const { return unread_.first; }
   ByteView front() const { return fetched_.front().at(next_); }
   void pop();
+  std::vector<Frames> take(Round end);  // All that it has before that round.
   void top_up();
 
  private:
@@ -33,17 +34,21 @@ class ReadAhead {
 
 class FeedPump {
  public:
-  FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end, Round committed = 0);
+  FeedPump(LogAccess access, LogId log, RegionPtr region, const RingPlace& ring, Round end, Round committed = 0);
 
   void pump();
   Round fetched_end() const { return frames_.end(); }
 
  private:
   void fill_ring();
+  void publish(Round end);
 
+  Loop& loop_;
+  RegionPtr region_;
   Ring ring_;
-  Bell& bell_;
   ReadAhead frames_;
+  bool is_copying_ = false;  // On another core, into slots that have yet to be published.
+  Lifetime life_;
 };
 
 class OutputPump {

@@ -34,7 +34,6 @@ struct Options {
   std::string http = "127.0.0.1:0";
   Bandwidth bandwidth;
   std::uint64_t spare_bytes = 0;
-  unsigned socket_threads = 0;
   bool coordinate_only = false;
   bool no_pinning = false;
   bool no_encrypt = false;
@@ -81,7 +80,7 @@ int serve(const Options& options) {
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
-  LinuxHost host(loop, key, options.etcd, options.key_file, options.socket_threads);
+  LinuxHost host(loop, key, options.etcd, options.key_file);
   WorkerProcesses workers(loop, arguments);
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
@@ -145,12 +144,6 @@ Action define(CLI::App& app) {
                  "Mbit/s that its network sustains each way; slower machines are given less")
       ->type_name("N");
   app.add_option("--disk-mb", options->bandwidth.disk_mb_s, "MB/s that its disk syncs, likewise")->type_name("N");
-  // With 3, the busiest thread had a third of the work. Off, since it takes 17% more CPU in all, and a wake-up each
-  // way. Turn it on for links of more than about 8 Gbit/s each way. See journal/frames/thin-links.md.
-  app.add_option("--socket-threads", options->socket_threads,
-                 "Share the links' sockets among this many threads; for links of more than about 8 Gbit/s each way")
-      ->check(CLI::Range(0, 64))
-      ->type_name("N");
   // Leaves room for an etcd on the same disk; there is no speed to measure. Off, since it is room that logs cannot use.
   // `run` turns it on for its agents. See journal/bugs/533-full-disk-kills-the-folders-etcd.md.
   app.add_option("--spare-bytes", options->spare_bytes)->group("");
@@ -158,9 +151,6 @@ Action define(CLI::App& app) {
   // since --retain then frees nothing. Commands that start a folder's cluster turn it on. See
   // journal/bugs/746-pin-trims-its-span.md.
   app.add_option("--hold-trims-while", options->hold_trims)->group("");
-  // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
-  // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
-  // cloud machines. See journal/frames/buffered-or-direct-writes.md.
   // Keeps the coordinator's work, 0.22 cores among 600 agents, apart from the frames; what that gains was not measured.
   // Off, since it takes a whole machine. Turn it on for one or two among hundreds. See
   // journal/clients/six-hundred-machines.md.

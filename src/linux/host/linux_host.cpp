@@ -26,8 +26,7 @@ Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
 
 }  // namespace
 
-LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file,
-                     unsigned socket_threads)
+LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file)
     : loop_(loop),
       etcd_(std::move(etcd)),
       key_file_(std::move(key_file)),
@@ -37,7 +36,7 @@ LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, st
                               [this] {
                                 if (on_agent_bell) on_agent_bell();
                               })),
-      relay_network_(relay_loop_, key, socket_threads),
+      relay_network_(relay_loop_, key),
       relay_(relay_loop_, relay_network_),
       relay_watch_(watch_bell(relay_loop_, relay_bell_, [this] { relay_.on_bell(); })),
       relay_thread_(start_thread("relay", [this] { relay_loop_.run(); })) {}

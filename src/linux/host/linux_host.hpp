@@ -15,7 +15,7 @@ namespace tidelock {
 class LinuxHost final : public Host {
  public:
   // `etcd` and `key_file` tell a source how to reach the cluster.
-  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file, unsigned socket_threads);
+  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file);
   ~LinuxHost() override;
 
   TcpNetwork& relay_network() { return relay_network_; }

@@ -7,16 +7,15 @@
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kMaxUndeliveredBytes = 64 * kMiB;  // From a reader. Credits bound what a trunk brings.
+constexpr std::size_t kMaxUndeliveredBytes = 64 * kMiB;  // From a reader.
 
 std::size_t weight_of(const Message& message) { return kKiB + message.head.size() + message.body.size(); }
 
 class Proxy final : public Endpoint {
  public:
   // `connect` runs on the side thread.
-  Proxy(Loop& owner, EventLoop& side, std::shared_ptr<char> user, bool may_write,
-        std::function<ConnectionPtr()> connect)
-      : side_(side), user_(std::move(user)), may_write_(may_write) {
+  Proxy(Loop& owner, EventLoop& side, bool may_write, std::function<ConnectionPtr()> connect)
+      : side_(side), may_write_(may_write) {
     const auto arrive = life_.guard([this](const Message& message) {
       far_->undelivered_bytes -= weight_of(message);
       if (!closed()) deliver(message);
@@ -43,8 +42,6 @@ class Proxy final : public Endpoint {
     const std::size_t size = head.size() + Buffer::total_size(body);
     far_->unqueued_bytes += size;
     side_.post([far = far_.get(), type, head = std::move(head), body = std::move(body), size] {
-      const std::lock_guard lock(far->sealing);
-      if (far->is_released && !body.empty()) far->connection.reset();
       if (!far->connection) return;
       far->connection->send(type, head, body);
       far->queued_bytes = far->connection->queued_bytes();
@@ -58,22 +55,16 @@ class Proxy final : public Endpoint {
   // The side thread's. Tasks run in order, and the one that release() posts keeps it alive for all before it.
   struct Far {
     ConnectionPtr connection;
-    std::mutex sealing;  // Guards the next, and is held while a body is encrypted or checksummed.
-    bool is_released = false;
     std::atomic<std::size_t> undelivered_bytes = 0;
     std::atomic<std::size_t> unqueued_bytes = 0;
     std::atomic<std::size_t> queued_bytes = 0;
   };
 
-  // A trunk's bodies are a ring's slots, which may be overwritten from now on. None may still get a valid tag.
   void release() override {
-    const std::lock_guard lock(far_->sealing);
-    far_->is_released = true;
     side_.post([far = far_] { far->connection.reset(); });
   }
 
   EventLoop& side_;
-  std::shared_ptr<char> user_;
   bool may_write_;
   std::shared_ptr<Far> far_ = std::make_shared<Far>();
 };
@@ -84,14 +75,7 @@ ConnectionPtr SideThread::adopt(Fd socket, bool may_write, const std::optional<S
   const auto connect = [this, socket = std::make_shared<Fd>(std::move(socket)), may_write, keys] {
     return std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys);
   };
-  return std::make_unique<Proxy>(owner_, loop_, users_, may_write, connect);
-}
-
-ConnectionPtr SideThread::dial(const ClusterKey& key, const Address& address, Lane lane) {
-  const auto connect = [this, &key, address, lane] {
-    return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key, address, lane);
-  };
-  return std::make_unique<Proxy>(owner_, loop_, users_, key.may_write(), connect);
+  return std::make_unique<Proxy>(owner_, loop_, may_write, connect);
 }
 
 ConnectionPtr SideThread::dial_for(EventLoop& owner, const ClusterKey& key, const Address& address, Lane lane) {

@@ -1,6 +1,6 @@
 // A thread that does the socket work of some connections, while their messages still come and go on the owner's loop.
 // Readers are served this way, so that checksums, encryption and system calls for ten of them do not hold up the loop
-// that saves the output. So are the relay's trunks, on a machine that moves more bytes than one core can.
+// that saves the output.
 #pragma once
 
 #include "linux/network/dialer.hpp"
@@ -17,17 +17,14 @@ class SideThread {
   SideThread(Loop& owner, const char* name) : owner_(owner), thread_(name, loop_) {}
 
   ConnectionPtr adopt(Fd socket, bool may_write, const std::optional<SessionKeys>& keys);
-  ConnectionPtr dial(const ClusterKey& key, const Address& address, Lane lane);
   // Only the handshake is done here. The connection then belongs to `owner`, which is the owner's loop.
   ConnectionPtr dial_for(EventLoop& owner, const ClusterKey& key, const Address& address, Lane lane);
-  long connections() const { return users_.use_count() - 1; }
 
  private:
   Loop& owner_;
   EventLoop loop_;
   Resolver resolver_{loop_};
   DialQueue dials_{loop_};
-  std::shared_ptr<char> users_ = std::make_shared<char>();
   std::map<std::uint64_t, Dialer> dialers_;  // The side thread's.
   std::uint64_t last_dial_ = 0;
   LoopThread thread_;

@@ -1,15 +1,9 @@
 #include "linux/network/tcp_connection.hpp"
 
-#include <sys/uio.h>
-
-#include <climits>
-
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kBytesPerTurn = kMiB;  // Each way, so that one busy connection cannot starve the others.
-constexpr std::size_t kReadAheadBytes = 64 * kKiB;
-constexpr std::size_t kBulkReadAheadBytes = 512;        // Enough for the next header, and little to copy.
+constexpr std::size_t kBytesPerTurn = kMiB;             // So that one busy connection cannot starve the others.
 constexpr std::size_t kReadersMessageBytes = 2 * kMiB;  // Room for a batch of frames, to be told that it may not feed.
 // A message that is slow to come says so at both ends, or they would take the silence for a failure, and start it
 // again.
@@ -22,7 +16,7 @@ constexpr std::size_t kLeastProgressBytes = 32 * kKiB;
 
 TcpConnection::TcpConnection(EventLoop& loop, Fd socket, bool may_write, const std::optional<SessionKeys>& keys)
     : loop_(loop), may_write_(may_write) {
-  if (!may_write) inbox_.limit(kReadersMessageBytes);
+  if (!may_write) receiving_->inbox().limit(kReadersMessageBytes);
   start(std::move(socket), keys);
 }
 
@@ -47,119 +41,133 @@ TcpConnection::TcpConnection(EventLoop& loop, bool may_write,
 }
 
 TcpConnection::~TcpConnection() {
-  if (socket_ && outbox_.bytes() > 0) write_some();  // Last words often say why.
+  if (socket_ && sending_ && !is_sending_lent_) {  // Last words often say why.
+    for (Outgoing& message : unsealed_) sending_->seal(std::move(message));
+    sending_->write_some();
+  }
+  release();
 }
 
 void TcpConnection::start(Fd socket, const std::optional<SessionKeys>& keys) {
-  socket_ = std::move(socket);
-  if (keys) {
-    outbox_.encrypt(keys->sending);
-    inbox_.decrypt(keys->receiving);
-  }
-  watch_ = loop_.watch(socket_.get(), EPOLLIN, [this](std::uint32_t events) {
+  socket_ = std::make_shared<const Fd>(std::move(socket));
+  sending_->start(socket_, keys);
+  receiving_->start(socket_, keys);
+  watch_ = loop_.watch(socket_->get(), EPOLLIN, [this](std::uint32_t events) {
     if ((events & EPOLLOUT) != 0) flush();
     if ((events & ~EPOLLOUT) != 0) receive();
   });
   flush();
 }
 
+// A half that is lent keeps the socket open until its job has ended.
 void TcpConnection::release() {
+  if (is_sending_lent_ && sending_) sending_->stop_sealing();
+  dialer_.reset();
   watch_ = {};
-  socket_ = {};
-  outbox_ = {};
-  inbox_ = {};
+  socket_.reset();
+  sending_.reset();
+  receiving_.reset();
+  unsealed_.clear();
   life_.renew();
 }
 
 void TcpConnection::send(std::uint8_t type, Buffer head, Buffers body) {
   if (closed() || send_error_ != 0) return;
-  if (head.size() + Buffer::total_size(body) > kMaxMessageBytes) {
+  Outgoing message{type, std::move(head), std::move(body)};
+  const std::size_t size = message.size();
+  if (size > kMaxMessageBytes) {
     send_error_ = EMSGSIZE;
     return loop_.post(life_.guard([this] { close(error_text(EMSGSIZE)); }));
   }
-  outbox_.push(type, head, std::move(body));
+  if (is_sending_lent_ || !unsealed_.empty() || (socket_ && loop_.would_share(size))) {
+    sending_->expect(size);
+    unsealed_.push_back(std::move(message));
+  } else {
+    sending_->seal(std::move(message));
+  }
   if (!std::exchange(flush_pending_, true)) loop_.at_turn_end(life_.guard([this] { flush(); }));
 }
 
 void TcpConnection::flush() {
-  if (outbox_.bytes() > 0 && !write_some()) {
+  if (!sending_ || is_sending_lent_) return;
+  if (unsealed_.empty() && !loop_.would_share(sending_->queued_bytes())) {
+    sending_->write_some();
+    return flushed();
+  }
+  is_sending_lent_ = true;
+  awaits_room_ = false;
+  watch_socket();
+  loop_.share(
+      [half = sending_, messages = std::exchange(unsealed_, {})]() mutable {
+        return half->seal_and_write(std::move(messages)), true;
+      },
+      life_.guard([this](bool) {
+        is_sending_lent_ = false;
+        flushed();
+      }));
+}
+
+void TcpConnection::flushed() {
+  if (sending_->error() != 0) {
     // It is for receive() to close, once it has delivered what the peer said before it went.
-    send_error_ = errno;
-    outbox_ = {};
-    shutdown(socket_.get(), SHUT_RDWR);
+    send_error_ = sending_->error();
+    sending_.reset();
+    unsealed_.clear();
+    shutdown(socket_->get(), SHUT_RDWR);
   }
-  flush_pending_ = outbox_.bytes() > 0;
-  watch_.set_events(flush_pending_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  awaits_room_ = sending_ && sending_->has_unwritten();
+  flush_pending_ = awaits_room_ || !unsealed_.empty();
+  flush_pending_ && !awaits_room_ ? flush() : watch_socket();
 }
 
-// Returns false if the socket is broken.
-bool TcpConnection::write_some() {
-  std::array<iovec, IOV_MAX> parts;
-  msghdr message{.msg_iov = parts.data()};
-  std::size_t budget = kBytesPerTurn;
-  for (const Buffer& part : outbox_.parts()) {
-    const std::size_t size = std::min(part.size(), budget);
-    parts[message.msg_iovlen++] = {const_cast<std::byte*>(part.data()), size};
-    budget -= size;
-    if (budget == 0 || message.msg_iovlen == parts.size()) break;
-  }
-  const ssize_t count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (count < 0) return errno == EAGAIN;
-  outbox_.pop(count);
-  return true;
+void TcpConnection::watch_socket() {
+  const std::uint32_t events = (is_receiving_lent_ ? 0U : EPOLLIN) | (awaits_room_ ? EPOLLOUT : 0U);
+  watch_.set_events(events != 0 ? events : EPOLLET);  // A hang-up is reported whatever is asked, but so only once.
 }
 
-// One call fills the message in progress in place, and reads ahead for however many small ones follow it.
 void TcpConnection::receive() {
-  std::array<std::byte, kReadAheadBytes> ahead;
-  for (std::size_t total = 0; total < kBytesPerTurn;) {
-    const auto space = inbox_.space().first(std::min(inbox_.space().size(), kBytesPerTurn));
-    const std::size_t ahead_bytes = inbox_.in_bulk() ? kBulkReadAheadBytes : ahead.size();
-    std::array parts{iovec{space.data(), space.size()}, iovec{ahead.data(), ahead_bytes}};
-    msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    const ssize_t result = recvmsg(socket_.get(), &message, 0);
-    if (result < 0 && errno == EAGAIN) return;
-    if (result <= 0) {
-      const int error = result < 0 ? errno : send_error_;
-      return close(error != 0 ? error_text(error) : "the peer closed the connection");
+  if (is_receiving_lent_) return;
+  if (!loop_.would_share(receiving_->usual_bytes())) {
+    for (std::size_t total = 0; total < kBytesPerTurn;) {
+      ReceivingHalf::Arrivals arrivals = receiving_->read(1);
+      total += arrivals.is_drained ? kBytesPerTurn : arrivals.bytes;
+      if (!dispatch(std::move(arrivals))) return;
     }
-    const auto count = static_cast<std::size_t>(result);
-    const std::size_t in_place = std::min(count, space.size());
-    if (!dispatch(in_place, ByteView(ahead).first(count - in_place))) return;
-    note_arrival(count);
-    if (count < space.size() + ahead_bytes) return;  // Drained: spare the call that would only say so.
-    total += count;
+    return;
   }
+  is_receiving_lent_ = true;
+  watch_socket();
+  loop_.share([half = receiving_] { return half->read(kBytesPerTurn); },
+              life_.guard([this](ReceivingHalf::Arrivals arrivals) {
+                is_receiving_lent_ = false;
+                watch_socket();
+                dispatch(std::move(arrivals));
+              }));
+}
+
+// Returns whether the connection still exists and is open.
+bool TcpConnection::dispatch(ReceivingHalf::Arrivals arrivals) {
+  for (Message& message : arrivals.messages) {
+    unfinished_.reset();
+    if (message.type == kStillComingType && message.head.text() == kStillComing) {
+      report_progress();
+    } else if (!deliver(std::move(message))) {
+      return false;
+    }
+  }
+  if (!arrivals.end) return note_arrival(arrivals.bytes), true;
+  if (!arrivals.end->empty()) return close(*arrivals.end), false;
+  return close(send_error_ != 0 ? error_text(send_error_) : "the peer closed the connection"), false;
 }
 
 void TcpConnection::note_arrival(std::size_t bytes) {
-  if (!inbox_.is_inside_message()) return;
+  if (!receiving_->inbox().is_inside_message()) return;
   if (!unfinished_) unfinished_ = {loop_.now()};
   unfinished_->bytes += bytes;
   if (unfinished_->bytes < kLeastProgressBytes || loop_.now() - unfinished_->since < kProgressPeriod) return;
   unfinished_ = {loop_.now()};
-  if (outbox_.bytes() == 0) send(kStillComingType, Buffer(std::string(kStillComing)), {});
+  if (queued_bytes() == 0) send(kStillComingType, Buffer(std::string(kStillComing)), {});
   report_progress();
-}
-
-// Returns whether the connection still exists and is open.
-bool TcpConnection::dispatch(std::size_t bytes_in_place, ByteView rest) {
-  try {
-    std::optional<Message> message = inbox_.advance(bytes_in_place);
-    if (!message) message = inbox_.take(rest);
-    for (; message; message = inbox_.take(rest)) {
-      unfinished_.reset();
-      if (message->type == kStillComingType && message->head.text() == kStillComing) {
-        report_progress();
-      } else if (!deliver(std::move(*message))) {
-        return false;
-      }
-    }
-    return true;
-  } catch (const Malformed& error) {
-    close(error.what());
-    return false;
-  }
 }
 
 }  // namespace tidelock

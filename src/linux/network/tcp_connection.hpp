@@ -1,9 +1,10 @@
 // Messages over an authenticated socket. All that one turn of the loop sends leaves in one system call.
+// While the loop is busy, either half of the socket is lent to its crew, for one job at a time.
 #pragma once
 
 #include "linux/network/dialer.hpp"
 #include "linux/network/endpoint.hpp"
-#include "linux/network/framing.hpp"
+#include "linux/network/socket_halves.hpp"
 
 namespace tidelock {
 
@@ -20,7 +21,7 @@ class TcpConnection final : public Endpoint {
   ~TcpConnection() override;
 
   void send(std::uint8_t type, Buffer head, Buffers body) override;
-  std::size_t queued_bytes() const override { return outbox_.bytes(); }
+  std::size_t queued_bytes() const override { return sending_ ? sending_->queued_bytes() : 0; }
   bool may_write() const override { return may_write_; }
 
  private:
@@ -33,21 +34,27 @@ class TcpConnection final : public Endpoint {
   void start(Fd socket, const std::optional<SessionKeys>& keys);
   void release() override;
   void flush();
-  bool write_some();
+  void flushed();
   void receive();
+  bool dispatch(ReceivingHalf::Arrivals arrivals);
   void note_arrival(std::size_t bytes);
-  bool dispatch(std::size_t bytes_in_place, ByteView rest);
+  void watch_socket();
 
   EventLoop& loop_;
   bool may_write_;
   std::unique_ptr<Dialer> dialer_;
   std::shared_ptr<void> far_dial_;
-  Fd socket_;
+  std::shared_ptr<const Fd> socket_;
   Watch watch_;
-  Outbox outbox_;
-  Inbox inbox_;
+  std::shared_ptr<SendingHalf> sending_ = std::make_shared<SendingHalf>();  // Null once nothing more can be sent.
+  std::shared_ptr<ReceivingHalf> receiving_ = std::make_shared<ReceivingHalf>();
+  bool is_sending_lent_ = false;
+  bool is_receiving_lent_ = false;
+  std::vector<Outgoing> unsealed_;  // For the next job.
   std::optional<Arrival> unfinished_;
-  bool flush_pending_ = true;  // A flush is bound to come: once connected, at the turn's end, or when there is room.
+  // A flush is bound to come: once connected, at the turn's end, when there is room, or when the half is back.
+  bool flush_pending_ = true;
+  bool awaits_room_ = false;
   int send_error_ = 0;
 };
 

@@ -10,21 +10,15 @@ namespace {
 constexpr std::size_t kFewDials = 128;
 }
 
-TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads)
+TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key)
     : loop_(loop), key_(key), resolver_(loop), joiner_(loop, std::bind_front(&TcpNetwork::offer, this)) {
   keep_freed_memory();
   server(Lane::stripe) = std::bind_front(&StripeJoiner::adopt, &joiner_);
   server(Lane::shared_log) = [this](ConnectionPtr inner) { offer(Lane::log, accept_shared_bodies(std::move(inner))); };
-  while (socket_threads_.size() < socket_threads) socket_threads_.emplace_back(loop, "sockets");
-}
-
-SideThread& TcpNetwork::least_used_thread() {
-  return *std::ranges::min_element(socket_threads_, {}, &SideThread::connections);
 }
 
 ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
   if (address != own_address_ || lane == Lane::frames || !server(lane)) {
-    if (!socket_threads_.empty()) return least_used_thread().dial(key_, address, lane);
     if (dials_.under_way(address, lane) < kFewDials)
       return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key_, address, lane);
     // A handshake takes five turns, and a loop that makes so many has long ones. Those at the back would give up
@@ -53,7 +47,6 @@ void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { s
 
 void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
   loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
-    if (!socket_threads_.empty()) return offer(lane, least_used_thread().adopt(std::move(*socket), may_write, keys));
     if (may_write || lane != Lane::log)
       return offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
     if (!readers_) readers_.emplace(loop_, "readers");

@@ -1,8 +1,6 @@
 // The Network on Linux. It dials by itself; to be dialled, route a Listener's lanes to it.
 #pragma once
 
-#include <list>
-
 #include "linux/network/handshake.hpp"
 #include "linux/network/side_thread.hpp"
 #include "linux/network/socket.hpp"
@@ -13,8 +11,7 @@ namespace tidelock {
 
 class TcpNetwork final : public Network {
  public:
-  // With `socket_threads`, those share out the connections' checksums, encryption and system calls.
-  TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads = 0);
+  TcpNetwork(EventLoop& loop, const ClusterKey& key);
 
   ConnectionPtr dial(const Address& address, Lane lane) override;
   ConnectionPtr dial_wide(const Address& address, Lane lane) override;
@@ -29,7 +26,6 @@ class TcpNetwork final : public Network {
  private:
   std::function<void(ConnectionPtr)>& server(Lane lane) { return servers_.at(static_cast<std::size_t>(lane)); }
   void offer(Lane lane, ConnectionPtr connection);
-  SideThread& least_used_thread();
 
   EventLoop& loop_;
   ClusterKey key_;
@@ -39,7 +35,6 @@ class TcpNetwork final : public Network {
   std::array<std::function<void(ConnectionPtr)>, kLaneCount> servers_;
   std::optional<SideThread> readers_;  // From the first reader on.
   std::optional<SideThread> dialer_;   // From the first rush of dials on.
-  std::list<SideThread> socket_threads_;
   StripeJoiner joiner_;
   Lifetime life_;
 };

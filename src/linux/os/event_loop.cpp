@@ -5,12 +5,13 @@
 
 #include <csignal>
 
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/crew.hpp"
 
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kMostWorkers = 2;  // So that one large run does not keep a small one waiting.
+constexpr std::size_t kMostWorkers = 2;                // So that one large run does not keep a small one waiting.
+constexpr std::size_t kWorthSharingBytes = 32 * kKiB;  // Fewer take less time than it takes to wake a thread.
 
 std::mt19937_64 seeded_generator() {
   std::random_device device;
@@ -48,10 +49,12 @@ EventLoop::EventLoop()
       wake_(or_fail(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an event loop")),
       // Edge-triggered, so that the counter never has to be read.
       wake_watch_(watch(wake_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {})),
-      workers_(std::make_unique<WorkerPool>(*this, "offload", kMostWorkers)) {}
+      workers_(std::make_unique<WorkerPool>(*this, "offload", kMostWorkers)),
+      crew_(std::make_unique<Crew>(*this)) {}
 
 EventLoop::~EventLoop() {
   workers_.reset();
+  crew_.reset();
   // A task may own things that call the loop as they are destroyed.
   while (!(timers_.empty() && due_.empty() && turn_end_.empty() && posted_.empty())) {
     std::exchange(timers_, {});
@@ -92,6 +95,13 @@ void EventLoop::post(Task task) {
 void EventLoop::run_elsewhere(Task work, Task done) {
   workers_->submit([work = std::move(work)] { return work(), true; }, [done = std::move(done)](bool) { done(); });
 }
+
+bool EventLoop::would_share(std::size_t bytes) {
+  if (!crew_) return false;  // The loop is being destroyed.
+  return shares_when ? shares_when() : bytes >= kWorthSharingBytes && crew_->is_needed();
+}
+
+void EventLoop::run_beside(Task work, Task done) { crew_->run(std::move(work), std::move(done)); }
 
 Watch EventLoop::watch(int fd, std::uint32_t events, Watch::Callback callback) {
   auto entry = std::make_unique<Watch::Entry>(

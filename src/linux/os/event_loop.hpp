@@ -16,6 +16,7 @@
 
 namespace tidelock {
 
+class Crew;
 class EventLoop;
 class WorkerPool;
 
@@ -57,6 +58,9 @@ class EventLoop final : public Loop {
   std::uint64_t random() override { return random_(); }
   void after(Duration delay, Task task) override;
   void post(Task task) override;
+  bool would_share(std::size_t bytes) override;
+  // For tests, which cannot count on being busy: the answer to that, in place of its own.
+  std::function<bool()> shares_when;
 
   // Lets many small actions of one turn share a system call.
   void at_turn_end(Task task) { turn_end_.push_back(std::move(task)); }
@@ -73,6 +77,7 @@ class EventLoop final : public Loop {
   };
 
   void run_elsewhere(Task work, Task done) override;
+  void run_beside(Task work, Task done) override;
   Duration prepare_to_sleep();
   void wait(Duration timeout);
   void run_watches();
@@ -90,6 +95,7 @@ class EventLoop final : public Loop {
   Fd wake_;
   Watch wake_watch_;
   std::unique_ptr<WorkerPool> workers_;
+  std::unique_ptr<Crew> crew_;
   bool stopping_ = false;
 
   std::mutex mutex_;  // Guards the two below.

@@ -2,7 +2,6 @@
 #include <sys/resource.h>
 
 #include "linux/network/listener.hpp"
-#include "linux/network/side_thread.hpp"
 #include "linux/network/tcp_connection.hpp"
 #include "linux/os/limits.hpp"
 #include "support.hpp"
@@ -52,16 +51,23 @@ struct Tcp : testing::Test {
   std::list<Peer> accepted;
 };
 
-// The same promises hold over a socket, over several, beside shared memory, and in memory.
-enum class Way { socket, striped, shared, in_memory };
+// The same promises hold over a socket, over several, beside shared memory and in memory, and whether the crew does all
+// the work or some.
+enum class Way { socket, striped, shared, in_memory, by_crew, by_turns };
 struct EitherWay : Tcp, testing::WithParamInterface<Way> {
-  EitherWay() { network.set_own_address(GetParam() == Way::in_memory ? address() : ""); }
+  EitherWay() {
+    network.set_own_address(GetParam() == Way::in_memory ? address() : "");
+    if (GetParam() == Way::by_crew) loop.shares_when = [] { return true; };
+    if (GetParam() == Way::by_turns) loop.shares_when = [this] { return loop.random() % 2 == 0; };
+  }
   ConnectionPtr dial(Lane lane) {
     if (GetParam() == Way::striped) return StripedConnection::dial(loop, network, address(), lane);
     return GetParam() == Way::shared ? network.dial_wide(address(), lane) : network.dial(address(), lane);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Ways, EitherWay, testing::Values(Way::socket, Way::striped, Way::shared, Way::in_memory));
+INSTANTIATE_TEST_SUITE_P(Ways, EitherWay,
+                         testing::Values(Way::socket, Way::striped, Way::shared, Way::in_memory, Way::by_crew,
+                                         Way::by_turns));
 
 TEST_P(EitherWay, MessagesOfAllSizesArriveWholeAndInOrder) {
   const Peer client(dial(Lane::log));
@@ -81,38 +87,55 @@ TEST_P(EitherWay, MessagesOfAllSizesArriveWholeAndInOrder) {
   EXPECT_EQ(client.connection->queued_bytes(), 0U);
 }
 
-TEST_F(Tcp, SocketThreadsCarryEachConnectionInOrderAndTellOfItsEnd) {
+TEST_P(EitherWay, EachOfManyConnectionsKeepsItsOrderBothWaysAndTellsOfItsEnd) {
   constexpr std::size_t kMessages = 200;
-  TcpNetwork threaded(loop, key, 2);
-  listener.route(Lane::frames, threaded);
-  std::list<Peer> servers;
-  threaded.serve(Lane::frames, [&](ConnectionPtr connection) {
-    EXPECT_TRUE(connection->may_write());
-    servers.emplace_back(std::move(connection));
-  });
   std::list<Peer> clients;
-  while (clients.size() < 3) clients.emplace_back(threaded.dial(address(), Lane::frames));
+  while (clients.size() < 3) clients.emplace_back(dial(Lane::log));
+  ASSERT_TRUE(run_until(loop, [&] { return accepted.size() == clients.size(); }));
   for (std::size_t i = 0; i < kMessages; ++i) {
-    for (const Peer& client : clients) client.connection->send(1, {}, {patterned(i * kKiB, i)});
+    for (const std::list<Peer>* side : {&clients, &accepted}) {
+      for (const Peer& peer : *side) peer.connection->send(1, {}, {patterned(i * kKiB, i)});
+    }
+    loop.stop();
+    loop.run();
   }
-  const auto has_all = [](const Peer& server) { return server.messages.size() == kMessages; };
-  ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count_if(servers, has_all) == 3; }));
-  for (const Peer& server : servers) {
-    for (std::size_t i = 0; i < kMessages; ++i) ASSERT_TRUE(server.messages[i].body == patterned(i * kKiB, i));
+  const auto has_all = [](const Peer& peer) { return peer.messages.size() == kMessages; };
+  for (const std::list<Peer>* side : {&clients, &accepted}) {
+    ASSERT_TRUE(run_until(loop, [&] { return std::ranges::all_of(*side, has_all); }));
+    for (const Peer& peer : *side) {
+      for (std::size_t i = 0; i < kMessages; ++i) ASSERT_TRUE(peer.messages[i].body == patterned(i * kKiB, i));
+    }
   }
-  servers.clear();
+  accepted.clear();
   for (const Peer& client : clients) await_close(client);
-  await_close(Peer(threaded.dial("127.0.0.1:1", Lane::frames)));
 }
 
-TEST_F(Tcp, ASideThreadSendsNothingOfABodyThatChangesAfterItsConnectionHasGone) {
+// Servers take a request for a flood if their last answer seems not to have left.
+TEST_P(EitherWay, NothingCountsAsQueuedOnceThePeerHasAnsweredIt) {
+  const Peer client(dial(Lane::log));
+  Connection& server = *await_accepted().connection;
+  int requests = 0;
+  client.connection->on_message = [&](const Message&) { client.connection->send(1, {}, {}); };
+  server.on_message = [&, answer = patterned(100 * kKiB)](const Message&) {
+    EXPECT_EQ(server.queued_bytes(), 0U);
+    if (++requests < 500) server.send(1, {}, {answer});
+  };
+  client.connection->send(1, {}, {});
+  ASSERT_TRUE(run_until(loop, [&] { return requests == 500; }));
+}
+
+TEST_F(Tcp, TheCrewSendsNothingOfABodyThatChangesAfterItsConnectionHasGone) {
   std::array<int, 2> pair{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
-  SideThread thread(loop, "sockets");
-  ConnectionPtr sender = thread.adopt(Fd(pair[0]), true, SessionKeys{});
+  loop.shares_when = [] { return true; };
+  ConnectionPtr sender = std::make_unique<TcpConnection>(loop, Fd(pair[0]), true, SessionKeys{});
   const Peer receiver(std::make_unique<TcpConnection>(loop, Fd(pair[1]), true, SessionKeys{}));
   const auto slot = std::make_shared<std::array<std::byte, 1>>();
   for (Buffers& body : std::vector(100, Buffers(1000, Buffer(slot, *slot)))) sender->send(1, {}, std::move(body));
+  for (int turn = 0; turn < 2; ++turn) {
+    loop.stop();
+    loop.run();
+  }
   sender.reset();
   slot->fill(std::byte{1});
   await_close(receiver);
