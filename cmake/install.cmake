@@ -17,8 +17,9 @@ install(FILES deploy/tidelock-agent.service DESTINATION lib/systemd/system)
 install(FILES deploy/30-tidelock.conf DESTINATION lib/sysctl.d)
 install(PROGRAMS deploy/agents.sbatch deploy/make-certificates tools/graphs.py tools/plot_trace.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
 install(FILES deploy/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
-install(DIRECTORY docs/ TYPE DOC)
-install(FILES README.md ARCHITECTURE.md SECURITY.md TYPE DOC)
+# They lie as in the source, so that their links hold.
+install(DIRECTORY docs examples journal TYPE DOC PATTERN build EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(FILES README.md ARCHITECTURE.md CHANGELOG.md SECURITY.md TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

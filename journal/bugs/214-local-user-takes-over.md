@@ -10,6 +10,6 @@ every agent, and `TIDELOCK_NO_ENCRYPT=1` for clients, to have it otherwise. The 
 **Test.** `tests/system/security/local_user_cannot_take_over_a_cluster.py`; a plain peer is refused in `tests/unit/linux/tcp_network_test.cpp` and `tests/system/security/keys_test.py`.
 The impostor of that last file has no cipher, so its cluster now has `--no-encrypt`, and what it tries is unchanged.
 
-**Cost.** The cipher on every connection: 5 to 18% of the observatory's rate when [it was measured](../../docs/performance.md), and a key exchange for each connection.
+**Cost.** The cipher on every connection: 5 to 18% of the observatory's rate when [it was measured](../frames/earlier-figures.md), and a key exchange for each connection.
 
 **Found by** the review that listed the known bugs at c29404f.

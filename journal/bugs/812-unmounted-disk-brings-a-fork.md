@@ -3,7 +3,7 @@
 After a power cut a machine started with an empty folder, and later with its own disk, which alone had the last batch. The run forked. If it had been deleted, it was back under its own name, with that batch in place of the rounds that had been acknowledged.
 
 **Why the batch must be kept.** The disks are the same, bit for bit, if it was acknowledged on this disk and on another that has since come back from a backup. It is then the only copy: [748](748-surviving-disk-after-a-partial-backup.md).
-So the fork is [a stated limit](../../docs/promises.md#known-limits).
+So the fork is [a stated limit](../../docs/limits.md).
 
 **Fix.** The wrong answer was the name. A tombstone now notes which of a feed's epochs were followed by other rounds, and a version that contradicts it comes back as a fork, as it would beside the living run.
 

@@ -1,6 +1,6 @@
 # 928: With only two of five or more machines up, no new input is taken
 
-**[A stated limit](../../docs/promises.md#known-limits).** All but two machines are down: the graph runs on what is logged, and the feeds wait, so live samples beyond a receiver's hold are lost. Start a third machine, or `forget` until fewer than five are left.
+**[A stated limit](../../docs/limits.md).** All but two machines are down: the graph runs on what is logged, and the feeds wait, so live samples beyond a receiver's hold are lost. Start a third machine, or `forget` until fewer than five are left.
 
 That follows from promise 5. It is the cost of the fix of [760](760-two-of-five-acknowledge-on-two-disks.md), which lost acknowledged input, and was the worse bug.
 

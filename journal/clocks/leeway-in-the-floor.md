@@ -34,7 +34,7 @@ price is settling: the floor is now part of a loop, and on 100 hops it takes up 
 chose the row before last from one seed, and the settling test caught it.
 
 The constants were chosen from about 35 settings on these same simulated cases, so they may flatter the result.
-[docs/performance.md](../../docs/performance.md) has the figures from real processes. The tables in the other entries on the
+[the figures of the time](../frames/earlier-figures.md) has the figures from real processes. The tables in the other entries on the
 clocks are from before this change.
 
 ## Five seeds were too few

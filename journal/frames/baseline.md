@@ -13,4 +13,4 @@ work. Saved rounds per second, every byte checked:
 | the chain: 31 nodes on 3 machines | 63,879 | 77,634 | 1,592 |
 | 8 logged feeds: 63 nodes on 8 machines | 25,029 | 23,179 | 641 |
 
-[docs/performance.md](../../docs/performance.md) has the comparison with the present code.
+[the figures of the time](../frames/earlier-figures.md) has the comparison with the present code.

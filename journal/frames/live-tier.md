@@ -6,7 +6,7 @@ seen at 90% of a core, so we expected to be tuning those.
 
 All figures here are from a busy 32-core virtual machine (load 70 to 130), with 8 agents on one disk: ext4, mounted with
 `discard`. A soak test with a retention setting wrote another 330 MB/s to that disk throughout. The figures without it are in
-[docs/performance.md](../../docs/performance.md).
+[the figures of the time](../frames/earlier-figures.md).
 
 ## The guess was wrong
 

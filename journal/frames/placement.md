@@ -23,7 +23,7 @@ share a host: a byte between them costs 0.4 ns, and they share its cores and its
 machine may have 512 MiB a core or 1.25 times its share, whichever is more, since agents do not say what they have.
 
 The 5 ns and the square root were chosen by eye from the first three rows below. The other four were not used for that.
-All seven are runs of the first design on real machines, from [docs/performance.md](../../docs/performance.md).
+All seven are runs of the first design on real machines, from [the figures of the time](../frames/earlier-figures.md).
 
 | graph | machines x cores | the model's rounds/s | measured |
 |---|---|---|---|

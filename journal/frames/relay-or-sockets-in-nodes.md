@@ -29,7 +29,7 @@ than that would need several relays. The observatory's need about 1.3 Gbit/s eac
 
 ## Both ways, measured
 
-[experiments/links](../../experiments/links/README.md) is a small runtime with both designs, and with epoll or io_uring for
+`experiments/links/README.md` is a small runtime with both designs, and with epoll or io_uring for
 either. It has no disks, coordinator, rota or real network, and its README lists all that it leaves out. Every output frame was
 checked. The designs ran in turn on one 32-core host **that was very busy**, with a load of 80 to 280, and up to 650
 for the all-to-all. One design's rate varies by up to 4 times between runs, so trust the CPU, which is that of all

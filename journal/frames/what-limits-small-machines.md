@@ -53,7 +53,7 @@ Another cluster of the same kind, an hour later, gave 12,800 to 17,100, and bare
 
 ## The same programme on other clusters, at 9e1ffa0
 
-[docs/performance.md](../../docs/performance.md#real-machines) has the final code's figures, and explains the columns. These are from clusters of the same
+[Another entry](earlier-figures.md#real-machines) has the final code's figures, and explains the columns. These are from clusters of the same
 kinds some hours earlier. On 64 machines bare was faster in proportion, so that difference is the cluster's. On 300 bare was not, and we cannot say whether
 the later, lower figures come from one slow machine or from a change in the code: the two commits were never run on one cluster.
 

@@ -20,9 +20,9 @@ there is no right answer for a join to give.
 Three rules. Everything else follows from them.
 
 1. **No two histories share an epoch.** An epoch is its number and the term of the coordinator that opened it. A file's name thus says whose bytes it holds.
-2. **A run goes on only when its end is proven** ([proof.hpp](../../src/coordinator/logs/proof.hpp)): at most one disk is unheard, every plan on the others has been taken in, and each feed is sealed.
+2. **A run goes on only when its end is proven** (`src/coordinator/logs/proof.hpp`): at most one disk is unheard, every plan on the others has been taken in, and each feed is sealed.
    An operator's word is no evidence, so a disk that was forgotten still counts as unheard. A run that cannot be proven can be read, and its successor is a new run.
-3. **Versions are compared, and never mixed** ([versions.hpp](../../src/cluster/versions.hpp)). Each plan has a version vector. If one version has all of the other's input, it is the run.
+3. **Versions are compared, and never mixed** (`src/cluster/versions.hpp`). Each plan has a version vector. If one version has all of the other's input, it is the run.
    If each has input that the other lacks, both are kept, one as a *fork* under another name, until a person deletes one. The agent, the coordinator and the client use the same comparison.
 
 ## The options
@@ -36,7 +36,7 @@ The designs were weighed by looking for a history that breaks them, and then by 
 | | Keep only the disputed rounds aside. | They cannot be read or audited without what came before, so it needs a second kind of run. |
 | | **Keep the version as a run.** | `read`, `export`, `audit`, `delete` and the repairer work unchanged. Common files are hard links, so it costs no room. |
 | Checkpoints of another history. | Tag each with its timeline. | A plan that lags gives the wrong tag, and that is just the case in hand. |
-| | **Drop them before obeying the new plan** ([carry_over.hpp](../../src/agent/folder/carry_over.hpp)). | The agent has both versions, and knows the first round at which they differ. |
+| | **Drop them before obeying the new plan** (`src/agent/folder/carry_over.hpp`). | The agent has both versions, and knows the first round at which they differ. |
 | Telling files apart. | A folder for each history. | Every recovery would move every file, and a served snapshot does not know that it is a new history. |
 | | **Unique epochs.** | Only a name changes. |
 | One mirror of a feed is absent. | Keep the feed closed.† | Among 600 machines one is always away, so no recovery would end. |
@@ -46,7 +46,7 @@ The designs were weighed by looking for a history that breaks them, and then by 
 | Which order is the later. | Sequence numbers.† | Two histories count alike. A stop in one outranked a later resumption in the other. |
 | | **A hybrid clock.** | It is causal within a history, and follows the wall clock between them. Two histories have nothing else in common. |
 
-A fork that has the same bytes as its run, as when an antenna has resent what it had, is compared and deleted ([fork_check.hpp](../../src/coordinator/recovery/fork_check.hpp)).
+A fork that has the same bytes as its run, as when an antenna has resent what it had, is compared and deleted (`src/coordinator/recovery/fork_check.hpp`).
 Otherwise an operator would learn to delete forks unread.
 
 ## Clients

@@ -13,7 +13,7 @@ but it failed the observatory three ways:
 
 ## What a write costs
 
-[code_or_compress.cpp](../../experiments/log/code_or_compress.cpp), on 4 KB frames of 8-bit noise with an rms of 16, in batches of 512 KB.
+`experiments/log/code_or_compress.cpp`, on 4 KB frames of 8-bit noise with an rms of 16, in batches of 512 KB.
 Three runs on a very busy host, in processor time. An antenna is 82 MB/s.
 
 | | size on disk | survives the loss of | waits for the slowest | MB/s a core |
@@ -70,7 +70,7 @@ mostly the reason for the seal. But the head knows what it acknowledged, so its 
 - A head followed its node home at once, three seconds after a machine came back. If etcd failed during that seal, a healthy feed stayed closed until etcd returned.
   The window is still there, as in every seal, but this optional one now waits until the coordinator has had etcd for ten seconds without a break.
 
-The simulator found none of the last five. It skipped any fault that the disks of the moment could not survive, which is circular. The [checker](../../checker/PROMISES.md),
+The simulator found none of the last five. It skipped any fault that the disks of the moment could not survive, which is circular. The checker (`checker/PROMISES.md`),
 which works from the promises, found them all.
 
 ## What is worse than with pairs

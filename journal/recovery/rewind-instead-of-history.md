@@ -35,7 +35,7 @@ First measurements, on one shared 32-core host, where the argument is weakest be
 | 7 nodes killed among 900, at 10,000 rounds/s | 0.52 s |
 | a machine lost for good at 20,000 rounds/s, 3 different machines | 0.56 s |
 
-[docs/performance.md](../../docs/performance.md) has later figures, and those from real machines.
+[the figures of the time](../frames/earlier-figures.md) has later figures, and those from real machines.
 
 It also made one case of many. A killed node, several neighbours, a whole cycle, a crash during recovery, a lost machine
 and a restart of everything all end in the same step: the coordinator names a cut and a new generation. A generation has
@@ -50,7 +50,7 @@ its own shared memory and its own connections, so a zombie has nothing to write 
 
 ## Both ways, measured
 
-[experiments/links](../../experiments/links/README.md) is a small runtime with options 2 and 3. It cuts every 2,048 rounds, and history is
+`experiments/links/README.md` is a small runtime with options 2 and 3. It cuts every 2,048 rounds, and history is
 4,096 frames, or 17 MB, on each link between machines. It has no disks, coordinator or real network, and survives only a killed
 node; its README lists all that it leaves out. Every output frame was checked. The designs ran the observatory in turn, on one
 32-core host **that was very busy**, with a load of 80 to 280. The rates say little; CPU, memory and work redone are steadier.

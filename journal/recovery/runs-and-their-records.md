@@ -21,7 +21,7 @@ The options below were weighed on paper and by etcd's documented limits. Only th
 | **An ended run is closed, and opened when there is work to do on it.** | Chosen. An open run is a live run with no nodes, so there is one path. |
 
 A run is opened by a reader or a question; by one of its machines coming, going or being drained; and for its turn at the scrub.
-[working_set.hpp](../../src/coordinator/runs/working_set.hpp) has the rules. The set of open runs is itself in etcd. Keeping it in the coordinator's memory
+`src/coordinator/runs/working_set.hpp` has the rules. The set of open runs is itself in etcd. Keeping it in the coordinator's memory
 would have saved two writes for each opening, but then "this report is about the present map" would have needed a second counter.
 The price is that the first read of a closed run waits for a write to etcd and for the machines to list their files.
 

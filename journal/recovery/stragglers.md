@@ -6,7 +6,7 @@ logs away and left its nodes, which then had to fetch their feed over the networ
 
 ## What to look at
 
-- **Follow who waits for whom.** Not built. [Status tried that](../../src/coordinator/status/holdback.hpp): when a graph is held back nearly every node is waiting, and each report is of another moment.
+- **Follow who waits for whom.** Not built. Status tried that (`src/coordinator/status/holdback.hpp`): when a graph is held back nearly every node is waiting, and each report is of another moment.
 - **A timeout for each resource.** Not built. A disk that takes 50 ms is harmless at 400 rounds/s and ruinous at 20,000, so no figure is right for both.
 - **How much of a buffer each peer has used up.** Chosen. Work queues in front of whatever is slow, and there are only three such places: the wire, a head's backlog for a
   member, and the rings of a node that could run. A quarter of a buffer means the same at any rate.

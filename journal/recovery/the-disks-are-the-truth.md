@@ -63,7 +63,7 @@ the graphs on its disk. Even a recovery wrote only what had changed, so it put b
 
 - *Rebuild on every `recover`.* It is the simplest, but halts a healthy observation, and `tidelock run` calls it at every start.
 - *Have the coordinator mend each kind of key in the background.* That is a mechanism for each kind, and a steady load, for what only a careless hand does.
-- **Have `recover` look.** It reads each run as a client would ([record_check.hpp](../../src/coordinator/recovery/record_check.hpp)): two or three calls for each. A miss counts only if the
+- **Have `recover` look.** It reads each run as a client would (`src/coordinator/recovery/record_check.hpp`): two or three calls for each. A miss counts only if the
   cluster's record was the same before and after, so a run that changes meanwhile raises no alarm. Any miss leads to the one full recovery, and that now writes all of each run anew.
 
 It does not see a closed run whose entry and records have all been put back together, since they agree with each other.

@@ -21,5 +21,5 @@ Only the last was built.
 | **Ask the agents.** | They keep the schedule on steady clocks already, so one survivor is enough. |
 
 That leaves a restart of everything, after which only wall clocks know how long it took. Then we use their median if three quarters agree, and otherwise
-go on from where the graph is ([schedule.hpp](../../src/coordinator/runs/schedule.hpp)). Until it knows, a coordinator tells no agent anything of the schedule,
+go on from where the graph is (`src/coordinator/runs/schedule.hpp`). Until it knows, a coordinator tells no agent anything of the schedule,
 or its guess would come back to it as evidence.

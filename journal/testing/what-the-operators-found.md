@@ -46,7 +46,7 @@ each time with a clean status, until none had it, and then an old etcd was resto
 - *Check a deleted run like any other, whenever one of its holders comes or goes.* Every machine holds it, and checks go at four a second. With a thousand
   tombstones, any restart would leave status in doubt for four minutes.
 - *Have agents report a digest of their tombstones, and fetch those that they lack.* That is a second way for a plan to reach a disk, and each file needs a position in etcd's history.
-- **Open the run again when fewer than two of its holders are undisturbed** ([tombstones.hpp](../../src/coordinator/runs/tombstones.hpp)). Two is what a recovery needs, since
+- **Open the run again when fewer than two of its holders are undisturbed** (`src/coordinator/runs/tombstones.hpp`). Two is what a recovery needs, since
   it may do without one disk. Status and `drain` wait for it. A restart of the whole cluster still checks them all, as it does the other runs.
 
 **A deleted run kept its room.** A machine that has a run's graph and not its plan mentions the folder, but it looked for such folders only when it started.
@@ -111,7 +111,7 @@ The numbers hold only for the tree in which they were found, so hunt for new one
 
 ## What is left
 
-An output that is [catching up](../../src/coordinator/logs/catch_up.hpp) when its run ends stays short until the run is resumed. Nothing is lost, and status now
+An output that is catching up (`src/coordinator/logs/catch_up.hpp`) when its run ends stays short until the run is resumed. Nothing is lost, and status now
 says what to do. After a recovery without two disks, its ceiling also stays high when they return, so the resumption has to go that far.
 
 Two machines that have seen nothing since the snapshot will serve it, if they are up before any that knows better. Nothing inside the cluster can tell them.

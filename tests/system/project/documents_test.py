@@ -1,6 +1,9 @@
 """The documents, and the comments in the code, point only at what exists."""
 # Cores: 1
+import os
 import re
+import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -39,6 +42,15 @@ class Documents(unittest.TestCase):
                   for document in DOCUMENTS for target, anchor in links_in(document)
                   if not target.exists() or (anchor and anchor not in anchors_in(target))]
         self.assertEqual(broken, [])
+
+    def test_so_does_every_link_once_they_are_installed(self):
+        prefix = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
+        build = os.environ.get("TIDELOCK_BUILD", ROOT / "build")
+        subprocess.run(["cmake", "--install", build, "--prefix", prefix], check=True, stdout=subprocess.DEVNULL)
+        installed = prefix / "share/doc/tidelock"
+        self.assertTrue((installed / "examples/moving_average/graph.toml").exists())
+        self.assertEqual([f"{document.relative_to(installed)}: {target}" for document in installed.rglob("*.md")
+                          for target, _ in links_in(document) if not target.exists()], [])
 
     def test_every_path_in_a_document_or_a_comment_exists(self):
         texts = {path: path.read_text() for path in DOCUMENTS}
