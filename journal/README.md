@@ -545,3 +545,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bugs/996-fork-takes-a-pin-on-rounds-to-come.md)
 - [997: A fork takes a pin along if the run has trimmed the start of its span](bugs/997-pin-whose-start-was-trimmed-is-dropped.md)
 - [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md)
+- [1101: The status of a stopped folder counted rounds that were on one disk](bugs/1101-stopped-folder-counts-one-disk.md)

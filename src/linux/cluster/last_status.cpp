@@ -121,10 +121,11 @@ class FolderSurvey {
     if (layout.borrowed) return;
 
     const StoredLog stored(dir_, plan_, log);
-    entry.committed = std::max(shown, stored.end());
+    entry.committed = std::max(shown, stored.saved_end());
     Round& round = status_.nodes[node].report.round;
     if (!layout.is_feed) round = std::max(round, entry.committed);
-    const StoredLog::Copies copies = stored.count_copies(entry.committed, workers_, budget_bytes_);
+    // Rounds that do not count yet can be read, so their lack of copies is a problem too.
+    const StoredLog::Copies copies = stored.count_copies(std::max(shown, stored.end()), workers_, budget_bytes_);
     is_all_checked_ &= copies.are_checked;
     std::tie(entry.no_copy, entry.one_copy) = std::tie(copies.none, copies.one);
     entry.no_copy.add(layout.lost);

@@ -45,11 +45,13 @@ void StoredLog::find_end(const fs::path& dir, const Plan& plan) {
   }
 
   // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
+  std::vector<Holder> present;
   std::vector<Holder> known;
   std::optional<Holder> slowest;
   for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
     const Machine& machine = plan.machines[ensemble.members[i].machine];
     if (machine.disk != ensemble.members[i].disk || !exists(dir / machine.name / run_folder(run_))) continue;
+    present.push_back(ensemble.holder(i));
     const bool reaches_end = end_ == first || !records_on(ensemble.holder(i), {end_ - 1, end_}).empty();
     reaches_end ? known.push_back(ensemble.holder(i)) : void(slowest = ensemble.holder(i));
   }
@@ -58,6 +60,7 @@ void StoredLog::find_end(const fs::path& dir, const Plan& plan) {
   // The slowest member is no failed disk. It may be an old one, like any other whose denial is set aside.
   if (slowest && ensemble.code.losses() > 1 && ensemble.code.n > ensemble.code.w) known.push_back(*slowest);
   for (; may_have_been_saved(end_, known); ++end_) {
+    if (saved_end_ == kForever && !is_on_a_quorum(end_, present)) saved_end_ = end_;
     // Only if yet another disk has gone back was this acknowledged. So it is neither counted nor ruled out.
     const auto lacks_it = [&](const Holder& member) { return records_on(member, {end_, end_ + 1}).empty(); };
     if (known.size() < ensemble.code.n &&
@@ -177,6 +180,16 @@ bool StoredLog::may_have_been_saved(Round round, const std::vector<Holder>& know
   const std::ptrdiff_t decayed = std::ssize(known) - static_cast<std::ptrdiff_t>(sound + torn + lacking);
   const std::size_t old = std::max<std::ptrdiff_t>(0, std::max<std::ptrdiff_t>(1, code.w - code.k - absent) - decayed);
   return denials < std::min(known.size(), code.veto() + old);
+}
+
+// Folders that are gone are taken to have had it, and so is one whose record has decayed.
+bool StoredLog::is_on_a_quorum(Round round, const std::vector<Holder>& present) const {
+  const auto lacks_it = [&](const Holder& member) {
+    const RecordFormat& format = tail_coder_.format(member.shard);
+    const Buffer record = records_on(member, {round, round + 1});
+    return record.empty() || (!format.is_sound(round, record, 0) && format.may_be_torn(round, record, 0));
+  };
+  return std::cmp_less(std::ranges::count_if(present, lacks_it), layout_.tail.ensemble.code.veto());
 }
 
 Round StoredLog::commit_mark_on(const Holder& member) const {

@@ -14,8 +14,11 @@ class StoredLog {
   // Each machine's folder is `dir`/its name.
   StoredLog(const std::filesystem::path& dir, const Plan& plan, LogId log);
 
-  // How many rounds were saved. Where some members' copies are gone or damaged, the others' word is taken.
+  // How many rounds may have been saved. Where some members' copies are gone, old or damaged, the others' word is
+  // taken.
   Round end() const { return end_; }
+  // How many may be called saved. The rest are on too few disks, and were saved only if a folder has gone back in time.
+  Round saved_end() const { return std::min(saved_end_, end_); }
   // Throws Failure if that is only a lower bound.
   void check_end_is_known() const;
   // One or more frames from `wanted.first` on. Throws Failure if the folders have too little of that round.
@@ -46,6 +49,7 @@ class StoredLog {
   Round sound_end_on(const Holder& member, Round from) const;    // Within one batch.
   Round commit_mark_on(const Holder& member) const;
   bool may_have_been_saved(Round round, const std::vector<Holder>& known) const;
+  bool is_on_a_quorum(Round round, const std::vector<Holder>& present) const;
   void find_end(const std::filesystem::path& dir, const Plan& plan);
   RoundSet sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds, bool by_its_ends) const;
   Round first_of_later_epochs() const;  // kForever if none has a file.
@@ -56,6 +60,7 @@ class StoredLog {
   ErasureCoder tail_coder_;
   std::map<Place, Files> files_;
   Round end_ = 0;
+  Round saved_end_ = kForever;
   bool end_is_shown_ = true;
 };
 
