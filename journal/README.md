@@ -546,3 +546,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [997: A fork takes a pin along if the run has trimmed the start of its span](bugs/997-pin-whose-start-was-trimmed-is-dropped.md)
 - [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md)
 - [1101: The status of a stopped folder counted rounds that were on one disk](bugs/1101-stopped-folder-counts-one-disk.md)
+- [1102: A head that had only paused ended the one receiver that had the samples](bugs/1102-paused-head-loses-its-samples.md)

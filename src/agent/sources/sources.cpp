@@ -66,10 +66,14 @@ void Sources::follow(const Graph& graph) {
 // coordinator says when each can go. Without its word, the standby goes in time to be warm before the head does.
 bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
-  return is_logging(plan_.state) && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
-         (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
-         (is_receiving(job, state) || is_mute(job, state)) &&
-         access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger + kHandOver : kLongestLinger / 2);
+  if (!is_logging(plan_.state) || plan_.options.synthetic || !plan_.options.sources.contains(feed) ||
+      !(is_head(feed) || plan_.stands_by(access_.self, feed)) || !plan_.standbys.contains(feed) || !state.process)
+    return false;
+  // A standby that has what the head lacks is about to be the head.
+  const bool is_ahead = !is_head(feed) && state.process->warmth() >= Warmth::deaf && !state.process->held().empty();
+  const Duration longest = is_head(feed) || is_ahead ? kLongestLinger + kHandOver : kLongestLinger / 2;
+  return (is_ahead || is_receiving(job, state) || is_mute(job, state)) &&
+         access_.loop.now() - *state.outdated_at < longest;
 }
 
 // Its packets may come in bursts, and it says that it is deaf between them. Or they may have been turned to where

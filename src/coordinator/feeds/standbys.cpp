@@ -48,6 +48,17 @@ class Receivers {
   }
   bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
 
+  // A mute source that may not be listening yet, and one that has been for long.
+  bool is_older_than_head(MachineId id) const {
+    return is_running_mute(id) && on(id).has_run_long && on(head_).warmth == Warmth::unsaid && !on(head_).has_run_long;
+  }
+  // Until the head gets samples, those since the last head was lost may be only there, even if it is down for now.
+  bool may_have_what_head_lacks(MachineId id) const {
+    if (id == kNoMachine || id == head_ || on(head_).is_supplied) return false;
+    return reports_.latest(id) == nullptr || is_older_than_head(id) ||
+           (on(id).warmth >= Warmth::deaf && !on(id).stays_deaf);
+  }
+
   bool has_standby() const { return plan_.standbys.contains(feed_) || plan_.reserves.contains(feed_); }
   // A receiver that has no standby gets one for as long as its head is to move.
   bool is_guarded() const { return has_standby() || on(head_).warmth >= Warmth::cold; }
@@ -76,6 +87,9 @@ class Receivers {
         is_ready(best))
       return best;
     const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
+    for (const MachineId id : ids) {
+      if (head.is_starved && is_older_than_head(id) && on(id).is_steady) return id;
+    }
     const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
     return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
   }
@@ -191,8 +205,12 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   for (const auto& [feed, machine] : plan.reserves) ++streams[machine];
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
-    if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
+    if (!wants_one(feed)) continue;
     const Receivers receivers(plan, reports, feed);
+    // A machine that is taken for dead may only have paused. It ends its receiver unless the plan has a place for it.
+    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && !receivers.is_of_use(plan.reserve_of(feed)))
+      plan.reserves[feed] = tail.head();
+    if (tail.state != TailState::open) continue;  // During a seal it is about to be needed.
     const MachineId node = plan.placement[graph.log(feed).node];
     MachineId standby = plan.standby_of(feed);
     const MachineId reserve = plan.reserve_of(feed);
@@ -214,7 +232,9 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     }
     if (standby != kNoMachine) ++streams[standby];
     const MachineId next =
-        (could_move(standby) ? try_better_place : choose_reserve)(plan, receivers, feed, standby, streams);
+        reserve != standby && receivers.may_have_what_head_lacks(reserve)
+            ? reserve
+            : (could_move(standby) ? try_better_place : choose_reserve)(plan, receivers, feed, standby, streams);
     if (next != kNoMachine) ++streams[next];
     set_place(plan.reserves, feed, next);
     set_place(plan.standbys, feed, standby);
@@ -286,8 +306,8 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
       const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
       if (source == nullptr || (source->is_outdated && other != head) || source->is_overdue) return false;
-      const bool are_mute =
-          source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid && (other == head || source->has_run_long);
+      const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid &&
+                            (source->is_supplied || source->has_run_long);
       return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
     };
     const Receivers receivers(plan, reports, own.feed);
