@@ -32,9 +32,10 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "recording": ([3, 5, 6], 1, "outlive_a_recording", "outlive_a_recording"),
     "failed": ([3, 5, 6], 1, "log_for_a_failed_run", "log_for_a_failed_run"),
     "confined": ([6], 1, "lose_one_cell", "lose_one_cell"),
+    "torrent": ([3, 6], 1, "torrent", "torrent"),
     "strangers": ([3, 5], 1, "another_station", "another_station"),
 }
-APART = ("recording", "failed", "confined")  # Their episodes bring runs of their own, so the main one is small.
+APART = ("recording", "failed", "confined", "torrent")  # Their episodes bring runs of their own, so the main one is small.
 LIKE = {"deaf": "sources", "strangers": "sources", "copied": "folder"}  # These have another profile's cluster and load.
 
 
