@@ -39,7 +39,7 @@ const Integration* Integrations::add(ByteView frame) {
     const std::size_t bytes = engine.channels * channel_result_bytes(correlator_.inputs.size());
     const std::size_t begin = std::min(slice * engine.slice_bytes, bytes);
     const std::size_t end = std::min(begin + engine.slice_bytes, bytes);
-    std::ranges::copy(frame.first(end - begin), rest.subspan(begin).begin());
+    copy_bytes(frame.first(end - begin), rest.subspan(begin).data());
     filling_ |= end < bytes;
     frame = frame.subspan(engine.slice_bytes);
     rest = rest.subspan(bytes);
