@@ -5,7 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "client/read_client.hpp"
-#include "linux/cluster/client_session.hpp"
+#include "linux/cluster/described_run.hpp"
 #include "linux/network/http_server.hpp"
 #include "linux/network/socket.hpp"
 #include "radio/correlator/integrations.hpp"
@@ -106,8 +106,10 @@ int serve(const Options& options) {
   fmt::print(stderr, "watch it at http://{}\n", address.text());
 
   const Round saved = session.ask({}).progress();
-  const Round first = saved - std::min(saved, 2 * correlator.integration_rounds);
-  ReadClient reader(session.view(), session.view().plan().find_log(correlator.output, false), {first, kForever}, true);
+  const DescribedRun run{session.view().plan(), session.graph()};
+  const Round back = std::min({saved, 2 * correlator.integration_rounds, run.plan.options.retain / 2});
+  const Round first = std::max(saved - back, run.first_kept(correlator.output));
+  ReadClient reader(session.view(), run.plan.find_log(correlator.output, false), {first, kForever}, true);
   bool ended = false;
   const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
     ended = !frames;

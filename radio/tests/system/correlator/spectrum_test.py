@@ -22,12 +22,16 @@ class Spectrum(Scratch):
         (self.folder / "gains").write_text("ant0 4 2\nant1 8 100\n")
         self.design("--inputs", 3, "--channels", 16, "--integration", 400, "--centre", "170,-50", "--gains", self.folder / "gains")
         cluster, sky = self.start(), self.write_sky([])
+        self.dir = cluster.dir
         for antenna in ("ant0", "ant1", "ant2"):
             frames = bytearray(tidelock("sky", self.graph, antenna, "--sky", sky, "--until", 1300))
             if antenna == "ant2":
                 frames[500 * 512:600 * 512] = b"\x80" * (100 * 512)
             tidelock("feed", "--dir", cluster.dir, antenna, input=frames)
-        server = self.enterContext(subprocess.Popen([PROGRAM, "spectrum", "--dir", cluster.dir], stderr=subprocess.PIPE, text=True))
+        self.watch()
+
+    def watch(self, *options):
+        server = self.enterContext(subprocess.Popen([PROGRAM, "spectrum", "--dir", self.dir, *options], stderr=subprocess.PIPE, text=True))
         self.addCleanup(server.kill)
         self.page = server.stderr.readline().split()[-1]
         eventually(lambda: json.load(get(self.page + "/array.json"))["integration"] == 1, ignoring=(OSError,))
@@ -40,6 +44,12 @@ class Spectrum(Scratch):
         np.testing.assert_allclose([entry["power"] for entry in state["inputs"]], [19 / 16, 1, 1], rtol=0.03)
         with self.assertRaisesRegex(urllib.error.HTTPError, "403"):
             get(self.page, Host="example.com")
+
+    def test_it_shows_a_guest_that_began_less_than_two_integrations_ago(self):
+        host = json.loads(tidelock("status", "--dir", self.dir, "--json"))["name"]
+        tidelock("submit", self.graph, "--dir", self.dir, "--name", "guest", "--feeds-of", host, "--from", 800)
+        self.watch("--run", "guest")
+        self.assertEqual(len(json.load(get(self.page + "/array.json"))["inputs"]), 3)
 
     @unittest.skipUnless(shutil.which("chromedriver") and importlib.util.find_spec("selenium"), "needs a browser")
     def test_a_browser_shows_it(self):
