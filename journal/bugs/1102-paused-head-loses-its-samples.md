@@ -13,7 +13,8 @@ So the test was run ten times with one pause each, at times from 1 s to 58 s aft
 **Cause.** A head that is taken for dead goes to its standby, however cold that is. The next plan had no place for the old head's machine, so on waking its agent ended the receiver, with all that it held.
 
 **Fix.** The seal makes that machine the feed's reserve, until the next head gets samples. If it wakes, it stands by, and the head goes back to it as to any standby that has the next rounds.
-A receiver that says nothing cannot tell what it has, so the head goes back to one that has run for long if its own is young and supplies nothing. A standby with an old command is not ended while it has what the log lacks.
+A receiver that says nothing cannot tell what it has, so the head goes back to one that has supplied the feed if its own never has. We first went by their ages, which failed on a busy host.
+A standby with an old command is not ended while it has what the log lacks.
 
 **What remains.** A new receiver that flags the time between before the old machine wakes has settled those rounds. `receive` waits 1.5 s for that, and only once it gets packets itself.
 

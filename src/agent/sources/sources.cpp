@@ -69,8 +69,9 @@ bool Sources::may_linger(const Job& job, const State& state) const {
   if (!is_logging(plan_.state) || plan_.options.synthetic || !plan_.options.sources.contains(feed) ||
       !(is_head(feed) || plan_.stands_by(access_.self, feed)) || !plan_.standbys.contains(feed) || !state.process)
     return false;
-  // A standby that has what the head lacks is about to be the head.
-  const bool is_ahead = !is_head(feed) && state.process->warmth() >= Warmth::deaf && !state.process->held().empty();
+  // A standby that has what the head lacks is about to be the head. One that says nothing may, if it was the head.
+  const bool holds_rounds = state.process->warmth() >= Warmth::deaf && !state.process->held().empty();
+  const bool is_ahead = !is_head(feed) && (holds_rounds || (is_mute(job, state) && state.has_supplied));
   const Duration longest = is_head(feed) || is_ahead ? kLongestLinger + kHandOver : kLongestLinger / 2;
   return (is_ahead || is_receiving(job, state) || is_mute(job, state)) &&
          access_.loop.now() - *state.outdated_at < longest;
@@ -87,7 +88,7 @@ bool Sources::is_receiving(const Job& job, const State& state) const {
 // A receiver that says nothing of its warmth. At the head it must have shown that it is one, by supplying the feed.
 bool Sources::is_mute(const Job& job, const State& state) const {
   return state.process && state.process->warmth() == Warmth::unsaid && !state.prints &&
-         (!is_head(job.feeds.front()) || state.supply.last_at > state.started_at);
+         (!is_head(job.feeds.front()) || state.has_supplied);
 }
 
 // The successor of a mute receiver will not say that it is cold, so it is held back as after a failure, and the head
@@ -178,6 +179,7 @@ void Sources::start(const Job& job, State& state) {
   state.token = order.token;
   state.started_at = state.heard_at = access_.loop.now();
   state.has_stood_by = !is_head(feed);
+  state.has_supplied = false;
   state.frozen_looks = 0;
   state.fed = 0;
   fill_in(order.command, "{node}", order.feeds.front());
@@ -208,6 +210,7 @@ void Sources::watch(const Job& job, State& state) {
   state.prints |= state.has_printed || (state.pump && state.pump->has_taken_any());
   if (!is_head(feed) || state.outdated_at) state.pump.reset();
   state.has_stood_by |= !is_head(feed);
+  state.has_supplied |= state.supply.last_at > state.started_at;
   const Warmth warmth = state.process->warmth();
   if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
   if (warmth >= Warmth::lossy) state.warm_at = access_.loop.now();
@@ -295,6 +298,7 @@ std::vector<SourceReport> Sources::report() const {
       // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.
       if (state.outdated_at && is_head(feed))
         report.is_steady &= state.supply.last_at > *state.outdated_at + kStarvation;
+      report.has_supplied = state.has_supplied;
       report.has_run_long = now - state.started_at > kLongestPause;
       report.is_overdue = state.outdated_at && is_head(feed) && now - *state.outdated_at >= kLongestLinger;
       report.stays_deaf = now - state.heard_at > kLongestPause;

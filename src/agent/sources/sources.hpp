@@ -35,6 +35,7 @@ class Sources {
     std::uint64_t token = 0;
     bool has_printed = false;  // With no pump to take it.
     bool has_stood_by = false;
+    bool has_supplied = false;
     bool prints = false;  // So it cannot stand by, whatever it says.
     Round first = 0;
     bool follows_a_receiver = false;  // See SourceReport.

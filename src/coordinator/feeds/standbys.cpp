@@ -44,18 +44,19 @@ class Receivers {
   bool has_samples(MachineId id) const {
     if (!may_lead(id) || on(id).pid == 0 || on(id).warmth == Warmth::unable) return false;
     if (id == head_ && reports_.short_of_disk(id)) return on(id).is_supplied;  // Or else its disk may be full.
-    return on(id).is_supplied || on(id).warmth >= Warmth::lossy || next_held(id) != kForever;
+    return on(id).is_supplied || on(id).warmth >= Warmth::lossy || next_held(id) != kForever || is_surer_than_head(id);
   }
   bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
 
-  // A mute source that may not be listening yet, and one that has been for long.
-  bool is_older_than_head(MachineId id) const {
-    return is_running_mute(id) && on(id).has_run_long && on(head_).warmth == Warmth::unsaid && !on(head_).has_run_long;
+  // Of sources that say nothing, only one that has supplied the feed is known to be listening.
+  bool is_surer_than_head(MachineId id) const {
+    return id != head_ && may_lead(id) && on(id).warmth == Warmth::unsaid && on(id).has_supplied &&
+           on(head_).warmth == Warmth::unsaid && !on(head_).has_supplied;
   }
   // Until the head gets samples, those since the last head was lost may be only there, even if it is down for now.
   bool may_have_what_head_lacks(MachineId id) const {
     if (id == kNoMachine || id == head_ || on(head_).is_supplied) return false;
-    return reports_.latest(id) == nullptr || is_older_than_head(id) ||
+    return reports_.latest(id) == nullptr || is_surer_than_head(id) ||
            (on(id).warmth >= Warmth::deaf && !on(id).stays_deaf);
   }
 
@@ -88,7 +89,7 @@ class Receivers {
       return best;
     const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
     for (const MachineId id : ids) {
-      if (head.is_starved && is_older_than_head(id) && on(id).is_steady) return id;
+      if (head.is_starved && is_surer_than_head(id) && on(id).is_steady) return id;
     }
     const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
     return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
@@ -191,6 +192,10 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     const Tail& tail = plan.logs[feed].tail;
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
     if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
+    // A machine that is taken for dead may only have paused. It ends its receiver unless the plan has a place for it.
+    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && wants_one(feed) &&
+        !Receivers(plan, reports, feed).is_of_use(plan.reserve_of(feed)))
+      plan.reserves[feed] = tail.head();
   }
   if (plan.options.sources.empty() || reports.calling_roll()) return;
 
@@ -205,12 +210,8 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   for (const auto& [feed, machine] : plan.reserves) ++streams[machine];
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
-    if (!wants_one(feed)) continue;
+    if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
     const Receivers receivers(plan, reports, feed);
-    // A machine that is taken for dead may only have paused. It ends its receiver unless the plan has a place for it.
-    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && !receivers.is_of_use(plan.reserve_of(feed)))
-      plan.reserves[feed] = tail.head();
-    if (tail.state != TailState::open) continue;  // During a seal it is about to be needed.
     const MachineId node = plan.placement[graph.log(feed).node];
     MachineId standby = plan.standby_of(feed);
     const MachineId reserve = plan.reserve_of(feed);
@@ -307,7 +308,7 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
       if (source == nullptr || (source->is_outdated && other != head) || source->is_overdue) return false;
       const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid &&
-                            (source->is_supplied || source->has_run_long);
+                            (other == head ? source->has_supplied || !own.has_supplied : source->has_run_long);
       return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
     };
     const Receivers receivers(plan, reports, own.feed);
