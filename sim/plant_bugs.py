@@ -85,6 +85,10 @@ BUGS = {
         "link/trunk.cpp", "end.credit = entry.round;", "end.credit = std::max(entry.round, ring.read());"),
     "keep a cell whose nodes have changed": (
         "coordinator/nodes/survivors.cpp", "placement[node] != plan.placement[node]", "false"),
+    "start a cell beyond the output that it has saved": (
+        "coordinator/nodes/survivors.cpp", "std::ranges::all_of(spec.outputs, is_saved) && ", ""),
+    "let a restarted writer outrun a reader that is behind": (
+        "agent/cell/wiring.cpp", "placed.read - placed.unread", "placed.read"),
     "forget that a cell broke as it was kept": (
         "agent/cell/runner.cpp", "!data_path_ || broken_ >= began_", "!data_path_"),
 }

@@ -21,6 +21,8 @@ in the calibration loop, which no cut can remove. All feeds are then cut at the 
 
 ## When to cut
 
+[Cuts at fixed rounds](cuts-at-fixed-rounds.md) have since replaced what follows.
+
 A fixed grid of rounds needs no coordination, but no one spacing suits a graph that declares 20,000 rounds/s and manages
 200, or one with 200 MB in a node; and a slow disk lets unfinished cuts pile up. So the coordinator names the next cut,
 about 150 ms ahead at the measured rate, and only once the last is on two disks. If a node has already passed it, the

@@ -91,6 +91,7 @@ Tick Clock::tick(const ClockReading& reading) {
   const Duration elapsed = reading.now - std::exchange(last_tick_, reading.now);
   update_floor(reading.links, elapsed);
   if (capacity() == 0) return coast(reading, Steering::starting);
+  if (reading.round < site_.replays_to) return coast(reading, Steering::replaying);
 
   const auto round = static_cast<double>(reading.round);
   const double scheduled = scheduled_at(reading);

@@ -24,6 +24,7 @@ struct ClockSite {
   double slack = 0;      // The fewest frames that any of its links can gain or lose from half full.
   Round least_lead = 0;  // The least that any of its links lets one end lead the other: `delay`, or `bound - delay`.
   double nodes_per_core = 0;
+  Round replays_to = 0;  // The others wait for it until then, so it does not keep to their rate.
 };
 
 struct ClockReading {

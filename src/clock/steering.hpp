@@ -19,6 +19,7 @@ enum class Steering : std::uint8_t {
   too_fast,
   crowded,
   no_room,
+  replaying,
 };
 
 constexpr bool steers(Steering state) { return state >= Steering::by_schedule && state <= Steering::by_slowest; }
@@ -34,6 +35,7 @@ constexpr const char* explain(Steering state) {
     case Steering::too_fast: return "coasts: it may run so fast that its links would fill within two ticks";
     case Steering::crowded: return "coasts: too many nodes share each core to tick often enough for their bounds";
     case Steering::no_room: return "coasts: the bound leaves no room beyond the round trip";
+    case Steering::replaying: return "coasts: its node is running rounds again, as fast as it can";
     default: return "has not yet measured its node";
   }
 }

@@ -39,17 +39,21 @@ struct Shelf : StoredStretches {
 };
 
 struct CutDirective {
-  std::vector<Round> take;  // In order.
+  Round period = 0;  // Take a snapshot at each multiple, unless this is 0,
+  Round take = 0;    // or only at this one.
   Round keep_from = 0;
-  std::vector<Round> retained;  // Earlier cuts to keep all the same, in order.
-  Round held = 0;               // Those between `keep_from` and this have been overtaken,
-  Round saving = 0;             // but for this one.
-  TL_FIELDS(take, keep_from, retained, held, saving)
+  std::vector<Round> retained;     // Earlier cuts to keep all the same, in order.
+  Round held = 0;                  // Those between `keep_from` and this have been overtaken,
+  Round saving = 0;                // but for this one.
+  std::uint32_t most_pending = 0;  // Of the later ones. If there are more,
+  std::vector<Round> thinned;      // these go.
+  TL_FIELDS(period, take, keep_from, retained, held, saving, most_pending, thinned)
 
+  bool is_pending(Round cut) const { return cut > std::max(held, keep_from); }
   // What is on disk goes only once a later cut is safe. A new coordinator may not yet know that it is all there is.
   bool keeps(Round cut, bool on_disk) const {
     if (cut == keep_from || cut == saving || std::ranges::binary_search(retained, cut)) return true;
-    return cut > keep_from && (on_disk || cut >= held);
+    return cut > keep_from && (on_disk || (cut >= held && std::ranges::count(thinned, cut) == 0));
   }
 };
 
@@ -75,9 +79,10 @@ struct RunDirective {
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/runs/feed_limits.hpp.
   std::optional<ShownCounts> keep;
-  std::vector<LogId> restarts;  // Its outdated sources of these feeds can be spared now.
+  std::vector<LogId> restarts;       // Its outdated sources of these feeds can be spared now.
+  std::map<LogId, Round> committed;  // Of its nodes' feeds that have no head to say so.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, restarts)
+            pressing_repairs, feed_limits, keep, restarts, committed)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -141,12 +141,13 @@ struct Plan : Directory {
   std::vector<std::uint16_t> patience_ms;     // By machine, in this generation; see patience_with().
   std::map<NodeId, Sequence> moved_in;        // Of the plan that last gave it another machine, if any has.
   std::vector<Generation> cells;              // By machine; see cell_of().
+  std::vector<Round> passed;                  // By part: no later than `cuts`, and the new cells' readers are past it.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes, patience_ms, moved_in, cells)
+            source_notes, patience_ms, moved_in, cells, passed)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

@@ -36,8 +36,8 @@ struct RunReport {
   std::vector<NodeId> spoiled;                       // Their last snapshots here did not match their checksums.
   std::vector<Holding> holdings;                     // By log.
   std::vector<StoredCut> checkpoints;
-  std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
-  std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
+  std::map<PartId, Round> missed_cuts;  // Asked for by name when a node was already past them.
+  std::map<LogId, Round> fetched;       // By feed: how much has been read for its node, and so was committed.
   ScheduleReport schedule;
   bool is_behind = false;  // It still follows an earlier plan, until its folder has been made to fit the latest.
   bool loading = false;    // Some copies are not yet in `holdings`.
@@ -55,11 +55,12 @@ struct RunReport {
   std::uint64_t counts_kept = 0;         // The serial of the last ShownCounts that its disk has.
   std::map<LogId, ShownEnd> shown_ends;  // From those, of epochs whose ends are in doubt.
   std::vector<Round> history_from;       // As `nodes`, if they run: the first cut that their readers could start from.
+  std::vector<Round> received_to;        // And the last that their writers could.
   std::uint64_t history_bytes = 0;
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, history_bytes)
+            history_from, received_to, history_bytes)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

@@ -17,7 +17,8 @@ enum class Busy : std::uint8_t { no, stepping, making, saving, restoring };
 
 struct ControlBlock {
   // Written by the agent.
-  alignas(kCacheLine) std::atomic<Round> cut_wanted;
+  alignas(kCacheLine) std::atomic<Round> cut_period;  // The node takes a snapshot at each multiple,
+  std::atomic<Round> cut_limit;                       // up to this one.
   std::atomic<std::int64_t> feed_lag_ns;
 
   // Written by the node.

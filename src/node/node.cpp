@@ -87,16 +87,25 @@ void Node::restore(ByteView snapshot) {
   control_.busy = Busy::no;
 }
 
+void Node::find_next_cut() {
+  cut_round_ = kForever;
+  const Round period = control_.cut_period.load(kRelaxed);
+  if (period == 0) return;
+  const Round first = std::max(round_ - std::min(round_, setup_.cut_offset), control_.cut_taken.load(kRelaxed) + 1);
+  const Round cut = (first + period - 1) / period * period;
+  if (cut <= control_.cut_limit.load(kRelaxed)) cut_round_ = cut + setup_.cut_offset;
+}
+
 void Node::checkpoint_if_wanted() {
   if (round_ == stretch_end_) {
     const StretchId id = setup_.stretches().containing(round_ - 1);
     stretch_end_ += setup_.stride;
     checkpoint(record_key(id), written_.begin_record(id));
   }
-  const Round cut = control_.cut_wanted.load(kRelaxed);
-  if (cut == 0 || round_ != cut + setup_.cut_offset || control_.cut_taken.load(kRelaxed) == cut) return;
-  control_.cut_taken = cut;
-  checkpoint(cut, {});
+  if (round_ != cut_round_) return;
+  control_.cut_taken = round_ - setup_.cut_offset;
+  checkpoint(round_ - setup_.cut_offset, {});
+  find_next_cut();
 }
 
 // The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
@@ -114,7 +123,7 @@ void Node::checkpoint(Round cut, ByteView heading) {
 }
 
 ClockSite Node::site() const {
-  ClockSite site{kMostSlack, kForever, assignment_.nodes_per_core};
+  ClockSite site{kMostSlack, kForever, assignment_.nodes_per_core, assignment_.replays_to};
   for (const auto* ends : {&assignment_.inputs, &assignment_.ports}) {
     for (const RingEnd& end : *ends) {
       site.slack = std::min(site.slack, end.ring.bound() / 2.0);
@@ -179,6 +188,7 @@ Round Node::begin_turn(Time now) {
   turn_began_ = now;
   if (round_ >= goal_) tick(now);
 
+  find_next_cut();
   checkpoint_if_wanted();
   const Round end = std::min(goal_, round_ + clock_->rounds_per_turn());
   if (round_ < end) run_rounds(end);
@@ -226,9 +236,7 @@ void Node::run_unbroken(Round end) {
 // so in the same round each time.
 Round Node::next_step_rounds(Round end) const {
   const Round most = std::min<Round>(type_.most_rounds, kMostRoundsInAStep);
-  const Round cut = control_.cut_wanted.load(kRelaxed) + setup_.cut_offset;
-  if (cut > round_) end = std::min(end, cut);
-  end = std::min(end, stretch_end_);
+  end = std::min({end, cut_round_, stretch_end_});
   if (died_in_ && round_ < *died_in_ + most) end = std::min(end, std::max(*died_in_, round_ + 1));
   return std::min(end - round_, most);
 }

@@ -59,6 +59,7 @@ class Node {
   Round unbroken_rounds(Round end) const;
   void run_unbroken(Round end);
   Round next_step_rounds(Round end) const;
+  void find_next_cut();
   void checkpoint_if_wanted();
   void checkpoint(Round cut, ByteView heading);
   void publish();
@@ -86,6 +87,7 @@ class Node {
   Round round_ = 0;
   Round published_ = 0;
   Round stretch_end_ = 0;
+  Round cut_round_ = kForever;    // In which the next snapshot is due.
   Round goal_ = 0;                // Of the present tick.
   std::optional<Round> died_in_;  // Where this node's last process had got to, if there was one.
   Tick tick_;

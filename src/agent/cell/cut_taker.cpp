@@ -1,46 +1,73 @@
 #include "agent/cell/cut_taker.hpp"
 
+#include <set>
+
 namespace tidelock {
+namespace {
+constexpr Round kPeriodsAhead = 3;
+constexpr std::size_t kSpareCuts = 6;  // Beyond the pending ones: those in use, and those not yet reported.
+}  // namespace
+
+void CutTaker::begin(Generation cell, const std::map<NodeId, Assignment>& assignments) {
+  cell_ = cell;
+  nodes_.clear();
+  for (const auto& [node, assignment] : assignments) {
+    nodes_[node] = {assignment.cut, assignment.cut};
+    allow(node);
+  }
+}
 
 void CutTaker::obey(std::vector<CutDirective> by_part) {
-  cuts_ = std::move(by_part);
+  directives_ = std::move(by_part);
+  std::vector<std::set<Round>> pending(directives_.size());
   const auto is_obsolete = [&](const Snapshot& snapshot, bool on_disk) {
-    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut, on_disk);
+    if (snapshot.node >= shape_.part.size()) return true;
+    const PartId part = shape_.part[snapshot.node];
+    if (!directives_[part].keeps(snapshot.cut, on_disk)) return true;
+    if (!on_disk && directives_[part].is_pending(snapshot.cut)) pending[part].insert(snapshot.cut);
+    return false;
   };
   checkpoints_.drop(is_obsolete, [&](Round cut) {
-    return std::ranges::any_of(cuts_, [&](const CutDirective& part) { return part.keeps(cut, true); });
+    return std::ranges::any_of(directives_, [&](const CutDirective& part) { return part.keeps(cut, true); });
   });
+  for (PartId part = 0; part < pending.size(); ++part) {
+    if (pending[part].size() >= directives_[part].most_pending + kSpareCuts) directives_[part].period = 0;
+  }
+  for (const auto& [node, cuts] : nodes_) allow(node);
 }
 
-bool CutTaker::has_missed(NodeId node, Round cut) const {
-  return checkpoints_.find(cut, node) == nullptr &&
-         (supervisor_.missed(node, generation_, cut) || checkpoints_.is_spoiled(cut, node));
-}
-
-// A node knows of one cut at a time.
-void CutTaker::want_next_cut(NodeId node) {
-  if (cuts_.empty()) return;
-  const std::vector<Round>& take = cuts_[shape_.part[node]].take;
-  const auto next = std::ranges::find_if(
-      take, [&](Round cut) { return checkpoints_.find(cut, node) == nullptr && !has_missed(node, cut); });
-  supervisor_.want_cut(node, next == take.end() ? 0 : *next);
+// Where few are kept they are large, and a node saves one at a time.
+void CutTaker::allow(NodeId node) const {
+  if (directives_.empty()) return;
+  const CutDirective& directive = directives_[shape_.part[node]];
+  if (directive.take != 0) return supervisor_.allow_cuts(node, directive.take, directive.take);
+  const Cuts& cuts = nodes_.at(node);
+  const std::optional<Round> round = supervisor_.round_of(node, cell_);
+  const Round passed = round ? *round - std::min(*round, shape_.offset[node]) : cuts.start;
+  const bool is_saving = round && supervisor_.cut_taken(node) > cuts.arrived;
+  const Round ahead = directive.most_pending > kPeriodsAhead ? kPeriodsAhead : is_saving ? 0 : 1;
+  supervisor_.allow_cuts(node, directive.period, ahead == 0 ? 0 : passed + ahead * directive.period);
 }
 
 Round CutTaker::rewind_point(NodeId node) const {
-  return cuts_.empty() ? kForever : shape_.round_at(node, cuts_[shape_.part[node]].held);
+  return directives_.empty() ? kForever : shape_.round_at(node, directives_[shape_.part[node]].held);
 }
 
 void CutTaker::keep(const Snapshot& snapshot) {
   checkpoints_.add(snapshot);
   checkpoints_.verify(snapshot.cut, snapshot.node);
-  want_next_cut(snapshot.node);
+  if (const auto found = nodes_.find(snapshot.node); found != nodes_.end())
+    found->second.arrived = std::max(found->second.arrived, snapshot.cut);
 }
 
-std::vector<Round> CutTaker::missed(PartId part, const std::vector<NodeId>& nodes) const {
-  std::vector<Round> missed;
-  if (cuts_.empty()) return missed;
-  for (const Round cut : cuts_[part].take) {
-    if (std::ranges::any_of(nodes, [&](NodeId node) { return has_missed(node, cut); })) missed.push_back(cut);
+std::map<PartId, Round> CutTaker::missed() const {
+  std::map<PartId, Round> missed;
+  for (const auto& [node, cuts] : nodes_) {
+    const Round cut = directives_.empty() ? 0 : directives_[shape_.part[node]].take;
+    if (cut == 0 || checkpoints_.find(cut, node) != nullptr) continue;
+    const bool has_passed = supervisor_.round_of(node, cell_) > shape_.round_at(node, cut);
+    if ((has_passed && supervisor_.cut_taken(node) != cut) || checkpoints_.is_spoiled(cut, node))
+      missed[shape_.part[node]] = cut;
   }
   return missed;
 }

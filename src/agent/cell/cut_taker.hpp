@@ -1,4 +1,7 @@
-// Asks this machine's nodes for their snapshots at the cuts that the coordinator names, and keeps those.
+// Has this machine's nodes take their snapshots, and keeps those for as long as the coordinator wants them.
+//
+// A node takes one at every multiple of its period, up to a limit that each directive moves on. So a burst of rounds
+// makes no flood of snapshots, and they do not pile up while there is no coordinator.
 #pragma once
 
 #include "agent/cell/supervisor.hpp"
@@ -9,27 +12,34 @@ namespace tidelock {
 
 class CutTaker {
  public:
-  // `generation` is its owner's: the last in which a cell began here.
-  CutTaker(const CutShape& shape, Supervisor& supervisor, CheckpointStore& checkpoints, const Generation& generation)
-      : shape_(shape), supervisor_(supervisor), checkpoints_(checkpoints), generation_(generation) {}
+  CutTaker(const CutShape& shape, Supervisor& supervisor, CheckpointStore& checkpoints)
+      : shape_(shape), supervisor_(supervisor), checkpoints_(checkpoints) {}
 
-  // Drops the snapshots that are no longer wanted.
+  // The nodes of a new cell start at these cuts.
+  void begin(Generation cell, const std::map<NodeId, Assignment>& assignments);
+  void end() { nodes_.clear(); }
+  // Also drops the snapshots that are no longer wanted.
   void obey(std::vector<CutDirective> by_part);
-  void want_next_cut(NodeId node);
-  // Where the node would start again, if something failed now.
+  // Where the node would start again, if everything failed now.
   Round rewind_point(NodeId node) const;
   void keep(const Snapshot& snapshot);
-  // The cuts that were asked for when one of those nodes was already past them.
-  std::vector<Round> missed(PartId part, const std::vector<NodeId>& nodes) const;
+  // By part: the cut that was asked for by name, if some node was already past it.
+  std::map<PartId, Round> missed() const;
 
  private:
-  bool has_missed(NodeId node, Round cut) const;
+  struct Cuts {
+    Round start = 0;
+    Round arrived = 0;  // The latest whose snapshot has, or else the start.
+  };
+
+  void allow(NodeId node) const;
 
   const CutShape& shape_;
   Supervisor& supervisor_;
   CheckpointStore& checkpoints_;
-  const Generation& generation_;
-  std::vector<CutDirective> cuts_;
+  Generation cell_ = 0;
+  std::map<NodeId, Cuts> nodes_;
+  std::vector<CutDirective> directives_;
 };
 
 }  // namespace tidelock

@@ -60,12 +60,20 @@ void DataPath::find_peers(const Graph& graph, const Plan& plan) {
 
 void DataPath::report_history(const Graph& graph, const CutShape& shape, RunReport& report) const {
   report.history_from.assign(report.nodes.size(), 0);
+  report.received_to.assign(report.nodes.size(), kForever);
+  const auto place_of = [&](NodeId node) {
+    return std::ranges::lower_bound(report.nodes, node, {}, &NodeReport::node) - report.nodes.begin();
+  };
   for (const Crossing& crossing : wiring_.relay.crossings) {
-    if (!crossing.outbound()) continue;
     const NodeId reader = graph.links[crossing.link].to;
+    if (!crossing.outbound()) {
+      const Round end = Ring(*region_, crossing.ring).written();
+      Round& cut = report.received_to.at(place_of(reader));
+      cut = std::min(cut, end - std::min(end, shape.offset[reader]));
+      continue;
+    }
     const Round frame = history_start(Ring(*region_, crossing.ring), crossing.first);
-    const auto writer = std::ranges::lower_bound(report.nodes, graph.links[crossing.link].from, {}, &NodeReport::node);
-    Round& cut = report.history_from.at(writer - report.nodes.begin());
+    Round& cut = report.history_from.at(place_of(graph.links[crossing.link].from));
     if (frame > 0) cut = std::max({cut, Round{1}, frame - std::min(frame, shape.offset[reader])});
     report.history_bytes += std::uint64_t{crossing.ring.history} * crossing.ring.frame_bytes;
   }
@@ -112,6 +120,10 @@ void DataPath::set_schedule_origin(Time origin) {
 void DataPath::set_ceiling(Round cut) {
   if (region_->header().ceiling.exchange(cut) >= cut) return;
   for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kGate);
+}
+
+void DataPath::note_committed(LogId feed, Round end) {
+  if (const auto pump = feeds_.find(feed); pump != feeds_.end()) pump->second.note_committed(end);
 }
 
 void DataPath::count_links(LinkReport& report) const {

@@ -38,6 +38,7 @@ class DataPath {
   void pump();
   void set_schedule_origin(Time origin);
   void set_ceiling(Round cut);
+  void note_committed(LogId feed, Round end);
   void count_links(LinkReport& report) const;  // Renews its occupancies, and raises its peaks.
   std::map<LogId, Round> fetched() const;
   std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;

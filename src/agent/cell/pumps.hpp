@@ -21,6 +21,7 @@ class ReadAhead {
   void pop();
   std::vector<Frames> take(Round end);  // All that it has before that round.
   void top_up();
+  void note_committed(Round end) { reader_.note_committed(end); }
 
  private:
   Loop& loop_;
@@ -37,6 +38,8 @@ class FeedPump {
   FeedPump(LogAccess access, LogId log, RegionPtr region, const RingPlace& ring, Round end, Round committed = 0);
 
   void pump();
+  // Lets it read that far while the log is being sealed.
+  void note_committed(Round end) { frames_.note_committed(end); }
   Round fetched_end() const { return frames_.end(); }
 
  private:

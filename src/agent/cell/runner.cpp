@@ -46,7 +46,7 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       began_(spent),
       started_(spent),
       broken_(spent),
-      cut_taker_(shape_, supervisor_, checkpoints, began_) {
+      cut_taker_(shape_, supervisor_, checkpoints) {
   supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
     is_record_key(snapshot.cut) ? record(snapshot) : cut_taker_.keep(snapshot);
   };
@@ -94,6 +94,7 @@ void Runner::end_generation() {
   note_fetched();
   data_path_->count_links(links_);
   data_path_.reset();
+  cut_taker_.end();
   auditor_.reset();
 }
 
@@ -126,6 +127,7 @@ void Runner::begin_generation() {
       std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
                                  Wiring(*graph_, shape_, plan_, access_.self, host_.history_budget_bytes()), listener);
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
+  cut_taker_.begin(plan_.generation, data_path_->assignments());
   for (const auto& [node, assignment] : data_path_->assignments()) {
     const Snapshot* snapshot = checkpoints_.find(assignment.cut, node);
     supervisor_.assign(node, assignment, data_path_->region(), snapshot != nullptr ? snapshot->bytes : Buffer{});
@@ -133,8 +135,6 @@ void Runner::begin_generation() {
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
   }
   began_ = started_ = plan_.generation;
-  for (const auto& [node, assignment] : data_path_->assignments())
-    cut_taker_.want_next_cut(node);  // A replay is quick.
   has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
 }
 
@@ -186,14 +186,15 @@ void Runner::pump() {
 void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
   if (data_path_) data_path_->set_ceiling(std::min(directive.ceiling, kForever));
+  for (const auto& [feed, end] : directive.committed) {
+    if (data_path_) data_path_->note_committed(feed, end);
+  }
   if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
   cut_taker_.obey(directive.cuts);
   for (const auto& [part, nodes] : nodes_) {
-    for (const NodeId node : nodes) {
-      cut_taker_.want_next_cut(node);
+    for (const NodeId node : nodes)
       supervisor_.set_feed_lag(node, part < directive.feed_lags_ns.size() ? directive.feed_lags_ns[part] : 0);
-    }
   }
 }
 
@@ -292,10 +293,7 @@ void Runner::report(RunReport& report) {
   report_links(report);
   report.fetched = fetched_;
   report_audit(report);
-  if (!data_path_) return;
-  for (const auto& [part, nodes] : nodes_) {
-    if (auto missed = cut_taker_.missed(part, nodes); !missed.empty()) report.missed_cuts[part] = std::move(missed);
-  }
+  report.missed_cuts = cut_taker_.missed();
 }
 
 }  // namespace tidelock

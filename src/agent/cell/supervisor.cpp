@@ -220,14 +220,13 @@ void Supervisor::replace_frozen() {
   }
 }
 
-void Supervisor::want_cut(NodeId node, Round cut) { members_.at(node).control().cut_wanted = cut; }
+void Supervisor::allow_cuts(NodeId node, Round period, Round limit) {
+  ControlBlock& control = members_.at(node).control();
+  control.cut_period = period;
+  control.cut_limit = limit;
+}
 
 void Supervisor::set_feed_lag(NodeId node, std::int64_t lag_ns) { members_.at(node).control().feed_lag_ns = lag_ns; }
-
-bool Supervisor::missed(NodeId node, Generation generation, Round cut) const {
-  const ControlBlock& control = members_.at(node).control();
-  return control.generation == generation && control.round > shape_.round_at(node, cut) && control.cut_taken != cut;
-}
 
 Round Supervisor::slowest_round() const {
   Round slowest = kForever;

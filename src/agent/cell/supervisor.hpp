@@ -20,10 +20,10 @@ class Supervisor {
   // Ends the processes, and keeps their last figures.
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
-  void want_cut(NodeId node, Round cut);
+  // At the multiples of `period` up to `limit`.
+  void allow_cuts(NodeId node, Round period, Round limit);
+  Round cut_taken(NodeId node) const { return members_.at(node).control().cut_taken; }
   void set_feed_lag(NodeId node, std::int64_t lag_ns);
-  // Whether the node is past the cut in this generation, and did not take it.
-  bool missed(NodeId node, Generation generation, Round cut) const;
   Round slowest_round() const;  // kForever if it has no node.
   std::vector<NodeReport> report();
   // Nothing unless the node is in that generation or a later one.

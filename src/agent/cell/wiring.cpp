@@ -47,6 +47,10 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
     const LinkSpec& link = graph.links[id];
     if (!is_here(link.from) && !is_here(link.to)) continue;
     wiring.links[id] = {{0, 0, link.bound, link.frame_bytes, bell(link.from), bell(link.to)}, start(link.to)};
+    const PartId part = shape.part[link.to];
+    if (plan.cell_of(plan.placement[link.to]) == plan.generation || part >= plan.passed.size()) continue;
+    const Round passed = std::min(start(link.to), shape.round_at(link.to, plan.passed[part]));
+    wiring.links[id].unread = std::min<Round>(start(link.to) - passed, link.bound - shape.frames_held(link));
   }
   for (LogId id = 0; id < graph.log_count(); ++id) {
     const LogSpec& log = graph.log(id);
@@ -175,6 +179,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
                    kFirstNodeBell + relay.node_count++};
     nodes[node].nodes_per_core = crowding.nodes_per_core;
     nodes[node].blank = nodes[node].cut == plan.blank_cut();
+    if (node < plan.furthest.size() && plan.has_kept_cells()) nodes[node].replays_to = plan.furthest[node];
   }
   add_rings(graph, shape, plan, *this);
   for (const auto& [link, frames] : size_histories(graph, shape, plan, self, history_budget_bytes)) {
@@ -210,7 +215,11 @@ void Wiring::prepare(Region& region) const {
   region.header().schedule_origin_ns = kNever.count();
   region.header().ceiling = ceiling;
   for (const auto* rings : {&links, &logs}) {
-    for (const auto& [id, placed] : *rings) Ring(region, placed.ring).start_at(placed.read);
+    for (const auto& [id, placed] : *rings) {
+      Ring ring(region, placed.ring);
+      ring.start_at(placed.read);
+      ring.publish_read(placed.read - placed.unread);
+    }
   }
 }
 

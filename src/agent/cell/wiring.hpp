@@ -10,7 +10,8 @@ namespace tidelock {
 struct Wiring {
   struct Placed {
     RingPlace ring;
-    Round read = 0;  // Where both its counters start.
+    Round read = 0;    // Where both its counters start,
+    Round unread = 0;  // unless a reader that has gone on may still have so many of the earlier frames.
   };
 
   Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self,

@@ -38,7 +38,7 @@ void CheckpointRoom::follow(const Plan& plan, const Graph& graph, MachineId self
   for (NodeId node = 0; node < plan.placement.size(); ++node) by_machine[plan.placement[node]] += snapshot_bytes_[node];
   const std::uint64_t copies = plan.options.retain == kForever ? kCopies : kMostCopies;
   share_bytes_ = std::min(copies * std::ranges::max(by_machine), std::reduce(by_machine.begin(), by_machine.end()));
-  has_checkpoint_ |= !plan.cuts.empty() && std::ranges::min(plan.cuts) > plan.blank_cut();
+  has_checkpoint_ |= !plan.cuts.empty() && !plan.has_kept_cells() && std::ranges::min(plan.cuts) > plan.blank_cut();
   log_bytes_ = sealed_bytes(plan, self);
 }
 

@@ -50,8 +50,8 @@ class SnapshotFetches {
 
   void keep(Incarnation source, ConnectionPtr connection) {
     if (!connection) return;
-    connection->on_close = [this, source](const std::string&) { idle_.erase(Incarnation{source}); };
-    idle_[source] = {std::move(connection), loop_.now()};
+    const auto idle = idle_.emplace(source, Idle{std::move(connection), loop_.now()});
+    idle->second.connection->on_close = [this, idle](const std::string&) { idle_.erase(idle); };
   }
 
   Loop& loop_;
@@ -60,7 +60,7 @@ class SnapshotFetches {
   Done done_;
   std::map<Key, SnapshotRequest> requests_;
   std::set<Key> came_short_;
-  std::map<Incarnation, Idle> idle_;
+  std::multimap<Incarnation, Idle> idle_;
 };
 
 }  // namespace tidelock

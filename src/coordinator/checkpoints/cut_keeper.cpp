@@ -1,12 +1,14 @@
 #include "coordinator/checkpoints/cut_keeper.hpp"
 
+#include <bit>
 #include <set>
 
 namespace tidelock {
 namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
-constexpr double kSavedBytesPerS = 50e6;     // What one node's checkpoints may cost a disk.
+constexpr Duration kShortestSavePeriod = 200ms;
+constexpr double kSavedBytesPerS = 50e6;  // What one node's checkpoints may cost a disk.
 // Among so many, two are lost together too often for that to send every cell far back.
 constexpr std::size_t kManyMachines = 12;
 // The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
@@ -47,7 +49,7 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
     const Duration period = std::max(kShortestPeriod * (1 + shape_.parts / 8),
                                      std::min(from_seconds(held_bytes / kHeldBytesPerS), kLongestPeriodForFrames));
     parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, period),
-                      from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS)});
+                      std::max(kShortestSavePeriod, from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS))});
   }
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
@@ -83,20 +85,21 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
     if (first > 0 && !plan.is_audit() && part.has_whole(first)) recorded = {first};  // Even if it came late.
     choose_retained(part, plan, recorded);
-    const bool measured = measure(part, plan, progress);
+    const Round front = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
     lacks_snapshots_ |= start.lacks_snapshots;
     wants_rewind_ |= is_stranded(id, plan, progress);
     part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
     part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
     part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;
+    part.directive.period = part.directive.take = 0;
+    part.directive.thinned.clear();
     if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
       if (plan.ended()) part.directive.keep_from = kForever;
       if (start.restoring && !plan.ended()) order(part, start.cut, Medium::memory, plan, reports);
       continue;
     }
     if (plan.state != RunState::running) {
-      part.directive.take.clear();
       part.passed_cut = 0;
       for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports);
       order(part, part.usable.value_or(0), Medium::disk, plan, reports);
@@ -104,25 +107,23 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
       continue;
     }
     choose_saving(part);
-    CutSchedule& schedule = part.schedule;
-    if (measured && !start.restoring && !plan.halted) {
-      // No node will reach a cut before its start. The start's own snapshots may still need their second copies.
-      schedule.finish_before(loop_.now(), std::max(part.held + 1, start.cut));
-      schedule.abandon(start.missed);
-      schedule.name_next(loop_.now(), 3 * plan.report_period(), part.held);
-      part.directive.take = schedule.under_way();
-    }
+    const CutSchedule& schedule = part.schedule;
+    part.directive.period = schedule.period();
+    part.directive.most_pending = schedule.most_pending();
     go_back_for_a_cut(part, start, plan, reports, progress);
+    if (reports.all_in()) thin(part, start, front);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
-    const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
+    const Round worth_a_rewind = std::max(start.cut, front + schedule.rounds_in(4 * schedule.interval()));
     wants_rewind_ |= schedule.on_track() && !start.restoring && part.best_start > worth_a_rewind;
     std::map<Round, Medium> wanted;
     for (const Round cut : {start.restoring ? start.cut : 0, part.usable.value_or(0)}) wanted[cut] = Medium::memory;
-    for (const Round cut : part.directive.take) wanted[cut] = Medium::memory;
     for (const Round cut : part.directive.retained) wanted[cut] = Medium::disk;
     for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
     for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports);
+    for (const Round cut : taken_after(id, part.held)) {
+      if (!wanted.contains(cut)) order_spares(part, cut, plan, reports);
+    }
   }
   enough_ = with_input;
 }
@@ -137,9 +138,10 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunRepor
       start.restoring = true;
       const bool has_snapshot =
           start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
-      start.lacks_snapshots |= report != nullptr && !has_snapshot;
+      const bool is_kept = !plan.halted && plan.cell_of(plan.placement[node]) != plan.generation;
+      start.lacks_snapshots |= report != nullptr && !has_snapshot && !is_kept;
     } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
-      start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
+      start.has_missed |= miss->second == part.passed_cut;
     }
   }
   return start;
@@ -251,12 +253,14 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   };
   part.starts.clear();
   if (const std::optional<Round> blank = plan.blank_cut(); blank && is_allowed(*blank)) part.starts.push_back(*blank);
-  part.held = part.safe = 0;
+  part.whole = part.held = part.safe = 0;
   const auto has_spare = [&](const auto& node) {
     return are_enough(node.second, std::not_fn(&Copy::lent), in_memory_);
   };
   for (const auto& [cut, copies] : part.cuts) {
-    if (copies.size() < part.nodes.size() || !is_allowed(cut)) continue;
+    if (copies.size() < part.nodes.size()) continue;
+    part.whole = cut;
+    if (!is_allowed(cut)) continue;
     part.starts.push_back(cut);
     if (std::ranges::all_of(copies, has_spare)) part.held = cut;
     if (is_on_enough_disks(part, copies)) part.safe = cut;
@@ -305,10 +309,7 @@ bool CutKeeper::is_stranded(PartId id, const Plan& plan, const Progress& progres
 void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
                                   const Progress& progress) {
   const Round usable = part.usable.value_or(kForever);
-  const bool has_missed = plan.generation > part.passed_in && std::ranges::count(start.missed, part.passed_cut) > 0;
-  if (usable >= part.passed_cut || has_missed) {
-    std::erase(part.directive.take, std::exchange(part.passed_cut, 0));
-  }
+  if (usable >= part.passed_cut || (plan.generation > part.passed_in && start.has_missed)) part.passed_cut = 0;
 
   Round passed = kForever;
   const auto note = [&](NodeId node, Round end) {
@@ -332,7 +333,7 @@ void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& pl
   if (loop_.now() - part.stalled.second >= kStallPatience)
     std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
   if (part.passed_cut == 0) return;
-  part.directive.take = {part.passed_cut};
+  part.directive.take = part.passed_cut;
   wants_rewind_ |= plan.generation == part.passed_in;
 }
 
@@ -374,16 +375,41 @@ void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<
   }
 }
 
-// False until every node of the part has been heard from in this generation.
-bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
-  Round front = 0;
+// Gives the latest cut that any node has been seen to pass.
+Round CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
+  CutSchedule::Reading reading{.back = kForever, .done = part.schedule.is_costly() ? part.held : part.whole};
+  bool all_heard = true;
   for (const NodeId node : part.nodes) {
     const NodeReport& report = progress.nodes[node];
-    if (report.generation != plan.generation) return part.schedule.lose_track(), false;
-    front = std::max(front, report.round - std::min(report.round, shape_.offset[node]));
+    const Round passed = report.round - std::min(report.round, shape_.offset[node]);
+    all_heard &= report.generation == plan.generation;
+    reading.front = std::max(reading.front, passed);
+    reading.back = std::min(reading.back, passed);
   }
-  part.schedule.note_front(loop_.now(), front);
-  return true;
+  part.schedule.expect(plan.expected_rate(*graph_), 3 * plan.report_period());
+  all_heard ? part.schedule.note(loop_.now(), reading, plan.options.clock.rate) : part.schedule.lose_track();
+  return reading.front;
+}
+
+// The newest stays, and those that are multiples of the largest periods. Every node takes the latter, and the further
+// the last one lags, the longer they last.
+void CutKeeper::thin(Part& part, const Start& start, Round front) {
+  CutDirective& directive = part.directive;
+  const auto is_on_a_disk = [](const auto& node) { return std::ranges::any_of(node.second, &Copy::durable); };
+  std::vector<Round> cuts;
+  Round newest = 0;
+  for (const auto& [cut, copies] : part.cuts) {
+    const bool is_in_use =
+        cut == part.usable || cut == directive.saving || cut == directive.take || (start.restoring && cut == start.cut);
+    if (!directive.is_pending(cut) || is_in_use || std::ranges::all_of(copies, is_on_a_disk)) continue;
+    cuts.push_back(cut);
+    if (cut <= front) newest = cut;
+  }
+  if (cuts.size() <= directive.most_pending) return;
+  const auto worth = [&](Round cut) { return std::tuple(cut == newest, cut <= front, std::countr_zero(cut), cut); };
+  std::ranges::sort(cuts, {}, worth);
+  cuts.resize(cuts.size() - directive.most_pending);
+  directive.thinned = std::move(cuts);
 }
 
 // If the origin's own disk is full, another stands in, as one does for a keeper that is late. A running graph never
@@ -407,44 +433,69 @@ std::vector<MachineId> CutKeeper::keepers_of(MachineId origin, Medium medium, co
   return asked;
 }
 
-// A snapshot belongs on its node's machine, while there is one, and on that machine's keepers. A large one whose node
-// is away from home goes there, so as to be there before the node.
 void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports) {
   const auto found = part.cuts.find(cut);
   if (found == part.cuts.end()) return;
-  const bool complete = found->second.size() == part.nodes.size();
-  const bool on_disk = medium == Medium::disk;
-  const std::size_t enough = on_disk ? enough_ : in_memory_;
+  const bool would_scatter = medium == Medium::disk && !part.has_whole(cut);  // A machine's snapshots share a file.
   for (const auto& [node, copies] : found->second) {
-    const auto durable = std::ranges::count(copies, true, &Copy::durable);
-    if (durable == 0 && !complete) continue;  // So that a machine's snapshots travel together.
-    const bool has_enough = are_enough(copies, on_disk ? &Copy::lasts : &Copy::stays, enough);
-    MachineId machine = plan.placement[node];
-    if (!plan.computes() && !reports.takes_work(machine))
-      machine = keepers_.next(machine, {}, {}, enough, Keepers::Disk::roomy);
-    if (machine == kNoMachine || (!plan.computes() && has_enough)) continue;
-    const auto ask = [&, node = node, &copies = copies](MachineId keeper) {
-      const auto own =
-          std::ranges::find_if(copies, [&](const Copy& copy) { return copy.machine == keeper && !copy.lent; });
-      if (own != copies.end() && (own->durable || !on_disk)) return;
-      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, copies[0].lent, medium}];
-      if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
-    };
-    const MachineId home = plan.home[node];
-    if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) {
-      for (const MachineId keeper : {machine, home}) ask(keeper);
-      if (keepers_.are_enough(std::array{machine, home}, enough)) continue;
-    }
-    has_enough ? ask(machine) : void(std::ranges::for_each(keepers_of(machine, medium, plan, reports), ask));
+    if (!would_scatter || std::ranges::any_of(copies, &Copy::durable)) order(node, copies, cut, medium, plan, reports);
   }
 }
 
-std::vector<MachineId> CutKeeper::sources(NodeId node) const {
+// Of a pending cut, so that a node can start there even if its machine is lost.
+void CutKeeper::order_spares(const Part& part, Round cut, const Plan& plan, const RunReports& reports) {
+  for (const auto& [node, copies] : part.cuts.at(cut)) {
+    if (!are_enough(copies, &Copy::stays, in_memory_) || graph_->nodes[node].has_large_state())
+      order(node, copies, cut, Medium::memory, plan, reports);
+  }
+}
+
+// A snapshot belongs on its node's machine, while there is one, and on that machine's keepers. A large one whose node
+// is away from home goes there, so as to be there before the node.
+void CutKeeper::order(NodeId node, const std::vector<Copy>& copies, Round cut, Medium medium, const Plan& plan,
+                      const RunReports& reports) {
+  const bool on_disk = medium == Medium::disk;
+  const std::size_t enough = on_disk ? enough_ : in_memory_;
+  const bool has_enough = are_enough(copies, on_disk ? &Copy::lasts : &Copy::stays, enough);
+  MachineId machine = plan.placement[node];
+  if (!plan.computes() && !reports.takes_work(machine))
+    machine = keepers_.next(machine, {}, {}, enough, Keepers::Disk::roomy);
+  if (machine == kNoMachine || (!plan.computes() && has_enough)) return;
+  // The keepers have connections to the node's machine. One that has been set aside may be slow.
+  const auto is_at_node = [&](const Copy& copy) { return copy.machine == machine && !copy.lent; };
+  const auto is_at_work = [&](const Copy& copy) { return reports.takes_work(copy.machine) && !copy.lent; };
+  auto source = std::ranges::find_if(copies, is_at_node);
+  if (source == copies.end()) source = std::ranges::find_if(copies, is_at_work);
+  if (source == copies.end()) source = copies.begin();
+  const auto ask = [&](MachineId keeper) {
+    const auto own =
+        std::ranges::find_if(copies, [&](const Copy& copy) { return copy.machine == keeper && !copy.lent; });
+    if (own != copies.end() && (own->durable || !on_disk)) return;
+    std::vector<NodeId>& nodes = orders_[{keeper, cut, source->machine, source->lent, medium}];
+    if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  };
+  const MachineId home = plan.home[node];
+  if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) {
+    for (const MachineId keeper : {machine, home}) ask(keeper);
+    if (keepers_.are_enough(std::array{machine, home}, enough)) return;
+  }
+  has_enough ? ask(machine) : void(std::ranges::for_each(keepers_of(machine, medium, plan, reports), ask));
+}
+
+std::vector<Round> CutKeeper::taken_after(PartId id, Round cut) const {
+  std::vector<Round> cuts;
+  for (auto each = parts_[id].cuts.upper_bound(cut); each != parts_[id].cuts.end(); ++each) {
+    if (parts_[id].directive.keeps(each->first, false)) cuts.push_back(each->first);
+  }
+  return cuts;
+}
+
+std::vector<MachineId> CutKeeper::sources(NodeId node, std::optional<Round> cut) const {
   const Part& part = parts_[shape_.part[node]];
   std::vector<MachineId> machines;
-  const auto cut = part.cuts.find(part.usable.value_or(0));
-  if (cut == part.cuts.end() || !cut->second.contains(node)) return machines;
-  for (const Copy& copy : cut->second.at(node)) machines.push_back(copy.machine);
+  const auto found = part.cuts.find(cut.value_or(part.usable.value_or(0)));
+  if (found == part.cuts.end() || !found->second.contains(node)) return machines;
+  for (const Copy& copy : found->second.at(node)) machines.push_back(copy.machine);
   return machines;
 }
 

@@ -1,8 +1,9 @@
-// Asks for checkpoints, gets each snapshot onto enough machines, and knows which cut a rewind can start from.
+// Gets each snapshot onto enough machines, says how long it is kept, and knows which cuts nodes can start from.
 //
-// A cut is held once two racks have each snapshot in memory, or three in a large cluster.
-// One at a time of those is then saved, and is safe once it is on enough disks. So a slow disk delays trimming, but
-// does not lengthen a replay. See journal/recovery/large-states.md.
+// A cut is pending while some nodes have taken it, which is enough for those to start from. It is held once two racks
+// have every node's snapshot in memory, or three in a large cluster. One at a time of those is then saved, and is safe
+// once it is on enough disks. So a slow disk delays trimming, but does not lengthen a replay.
+// See journal/recovery/cuts-at-fixed-rounds.md.
 //
 // What the machines report having is the truth. The plan only lists the old checkpoints that are to be kept.
 #pragma once
@@ -43,8 +44,11 @@ class CutKeeper {
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
   // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.
   std::vector<Round> first(const Plan& plan) const;
-  // The machines that have the node's snapshot at the usable cut.
-  std::vector<MachineId> sources(NodeId node) const;
+  const std::vector<NodeId>& nodes_of(PartId part) const { return parts_[part].nodes; }
+  // The cuts of which any snapshot is being kept, in order.
+  std::vector<Round> taken_after(PartId part, Round cut) const;
+  // The machines that have the node's snapshot at that cut, or else at the usable one.
+  std::vector<MachineId> sources(NodeId node, std::optional<Round> cut = {}) const;
   // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_ || lacks_snapshots_; }
   bool wants_all_back() const { return wants_rewind_; }
@@ -77,6 +81,7 @@ class CutKeeper {
     std::optional<Round> usable;
     std::vector<Round> starts;
     std::optional<Round> best_start;
+    Round whole = 0;  // The latest that every node has taken.
     Round held = 0;
     Round safe = 0;
     std::size_t enough = 2;  // Disks, for that.
@@ -91,10 +96,10 @@ class CutKeeper {
 
   // How the present generation is getting on in one part.
   struct Start {
-    Round cut = 0;                 // Where it began; kForever while it is halted.
+    Round cut = 0;                 // Where its new cells began; kForever while it is halted.
     bool restoring = false;        // Some machine has yet to start its nodes there.
     bool lacks_snapshots = false;  // And never will.
-    std::vector<Round> missed;     // Later cuts, of which some node heard too late.
+    bool has_missed = false;       // Some node heard too late of the cut that the part went back for.
   };
 
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
@@ -113,8 +118,12 @@ class CutKeeper {
   void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const;
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);
-  bool measure(Part& part, const Plan& plan, const Progress& progress) const;
+  Round measure(Part& part, const Plan& plan, const Progress& progress) const;
+  static void thin(Part& part, const Start& start, Round front);
+  void order_spares(const Part& part, Round cut, const Plan& plan, const RunReports& reports);
   void order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports);
+  void order(NodeId node, const std::vector<Copy>& copies, Round cut, Medium medium, const Plan& plan,
+             const RunReports& reports);
   std::vector<MachineId> keepers_of(MachineId origin, Medium medium, const Plan& plan, const RunReports& reports) const;
   // Whether those that count are so many, and in enough racks.
   bool are_enough(const std::vector<Copy>& copies, const auto& counts, std::size_t enough) const;

@@ -1,71 +1,68 @@
 #include "coordinator/checkpoints/cut_schedule.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <numbers>
 #include <utility>
 
 namespace tidelock {
 namespace {
 
-constexpr double kStateBytesPerS = 200e6;  // The slowest copying of a snapshot that is given an equal rest.
-constexpr Round kMostUnderWay = 8;
-constexpr std::size_t kStateBytesUnderWay = 16 * kMiB;  // Of one node, unless a single snapshot is larger.
-constexpr Round kLeastLead = 8;
-constexpr int kMostMisses = 12;
+constexpr double kStateBytesPerS = 200e6;  // What copying one node's snapshots may cost.
+constexpr std::size_t kCostlyBytes = 1 * kMiB;
+constexpr std::size_t kMostPending = 16;
+constexpr std::size_t kPendingBytes = 32 * kMiB;  // Of one node, unless two snapshots are more.
+constexpr Round kLeastPeriod = 8;
 constexpr Duration kRateWindow = 100ms;
+constexpr int kMostSlowing = 32;
+constexpr double kTolerance = 1.6;  // A little over the ratio of a rounding, so that the period does not flap.
+constexpr double kCatchingUp = 4;   // A run that is less ahead of its schedule's rate will soon be back at it.
+
+Round nearest_power_of_two(double rounds) { return std::bit_floor(static_cast<Round>(rounds * std::numbers::sqrt2)); }
 
 }  // namespace
 
-CutSchedule::CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_period)
-    : depth_(depth),
-      most_under_way_(std::clamp<Round>(kStateBytesUnderWay / (state_bytes + 1), 1, kMostUnderWay)),
-      shortest_period_(shortest_period),
-      longest_period_(std::max(shortest_period, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))) {}
+// The cuts that lie between the first node and the last must fit among those that are kept.
+CutSchedule::CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_interval)
+    : most_pending_(std::clamp<std::size_t>(kPendingBytes / (state_bytes + 1), 2, kMostPending)),
+      least_period_(std::max(kLeastPeriod, depth * 4 / 3 / most_pending_)),
+      interval_(std::max(shortest_interval, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))),
+      is_costly_(state_bytes >= kCostlyBytes) {}
 
 Round CutSchedule::rounds_in(Duration time) const {
   return static_cast<Round>(std::min(rate_ * to_seconds(time), 1e15));
 }
 
-void CutSchedule::note_front(Time now, Round front) {
-  front_ = front;
-  const bool has_crossed = !under_way_.empty() && front >= under_way_.front() + depth_;
-  crossed_at_ = has_crossed ? std::min(crossed_at_, now) : kNever;
-  if (sample_) {
-    const auto [then, front_then] = *sample_;
-    if (now - then < kRateWindow) return;
-    rate_ = static_cast<double>(front - std::min(front, front_then)) / to_seconds(now - then);
-    on_track_ = true;
+// If cuts come to nothing, they come too fast for somebody.
+double CutSchedule::ideal_period(double rate) const {
+  const Duration time = std::clamp(fruitless_ / 2, interval_, kMostSlowing * interval_);
+  return std::max(static_cast<double>(least_period_), std::min(rate * to_seconds(time), 1e15));
+}
+
+void CutSchedule::expect(double rate, Duration notice) {
+  interval_ = std::max(interval_, notice);
+  if (!changed_at_) period_ = nearest_power_of_two(ideal_period(rate));
+}
+
+// The period rises at once, and falls by halves: a graph that stands still will soon go on as fast as before.
+void CutSchedule::note(Time now, const Reading& reading, double scheduled_rate) {
+  if (!sample_) sample_ = {now, reading};
+  if (now - sample_->first < std::max(kRateWindow, interval_ / 2)) return;
+  const auto [then, before] = *std::exchange(sample_, std::pair(now, reading));
+  rate_ = static_cast<double>(reading.front - std::min(reading.front, before.front)) / to_seconds(now - then);
+  on_track_ = true;
+  if (reading.back > before.back) fruitless_ += now - then;
+  if (reading.done > before.done) fruitless_ = {};
+
+  const double ideal = ideal_period(rate_ < kCatchingUp * scheduled_rate ? std::min(rate_, scheduled_rate) : rate_);
+  const double ratio = ideal / static_cast<double>(period_);
+  if (!changed_at_ || ratio > kTolerance) {
+    period_ = nearest_power_of_two(ideal);
+    changed_at_ = now;
+  } else if (ratio < 1 / kTolerance && now - *changed_at_ >= interval_) {
+    period_ /= 2;
+    changed_at_ = now;
   }
-  sample_ = {now, front};
-}
-
-// After copying a large state, the machines rest for as long as that took.
-void CutSchedule::finish_before(Time now, Round cut) {
-  if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) == 0) return;
-  misses_ = 0;
-  const Duration took = now - std::min(now, std::exchange(crossed_at_, kNever));
-  rest_until_ = now + std::min(took, longest_period_) - shortest_period_;
-}
-
-void CutSchedule::abandon(const std::vector<Round>& missed) {
-  const auto was_missed = [&](Round cut) { return std::ranges::count(missed, cut) > 0; };
-  if (std::erase_if(under_way_, was_missed) > 0) misses_ = std::min(misses_ + 1, kMostMisses);
-}
-
-void CutSchedule::name_next(Time now, Duration notice, Round held) {
-  if (now < rest_until_) return;
-  const Duration ahead = std::max(shortest_period_, notice);
-  const Round lead = std::max(kLeastLead << misses_, rounds_in(ahead));
-  const Round next = std::max(front_, held) + lead + lead * misses_ / 2;
-  // A cut that was named during a burst, such as a replay, can be minutes away at the present rate.
-  if (now - named_at_ >= 2 * ahead) std::erase_if(under_way_, [&](Round cut) { return cut > next + lead; });
-
-  const Round allowed = std::min(most_under_way_, 1 + depth_ / lead);
-  // A cut is under way while the front comes up to it, while it crosses the graph, and while its snapshots are stored.
-  const Round spacing = (lead + depth_ + lead) / allowed;
-  if (!under_way_.empty() && (under_way_.size() >= allowed || next < under_way_.back() + std::max<Round>(1, spacing)))
-    return;
-  under_way_.push_back(next);
-  named_at_ = now;
 }
 
 }  // namespace tidelock

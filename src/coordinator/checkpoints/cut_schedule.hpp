@@ -1,12 +1,11 @@
-// Names the cuts that one part of the graph is to take.
+// How many rounds apart the cuts of one part of the graph lie.
 //
-// A cut must lie far enough ahead that every node hears of it before getting there. It is then not an instant: the
-// deepest node reaches it a whole path's delay after the sources do. So in a deep graph several are under way at once,
-// evenly spaced. Their number is limited, so memory is bounded and a slow network just makes checkpoints rarer.
+// Every node takes a snapshot at each multiple of the period, whatever the others are doing, so failures elsewhere keep
+// none from being taken. The period is a power of two, and only a hint: nodes that have heard different ones share the
+// multiples of the larger. See journal/recovery/cuts-at-fixed-rounds.md.
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "core/loop.hpp"
 
@@ -15,15 +14,24 @@ namespace tidelock {
 class CutSchedule {
  public:
   // `depth` is the largest offset among the part's nodes, and `state_bytes` the largest state.
-  CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_period);
+  CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_interval);
 
-  const std::vector<Round>& under_way() const { return under_way_; }  // In order.
-  Duration period() const { return longest_period_; }
-  Round front() const { return front_; }
+  Round period() const { return period_; }
+  Duration interval() const { return interval_; }  // That a period should take.
+  // How many cuts are kept that some nodes have taken, and that are not yet held.
+  std::uint32_t most_pending() const { return most_pending_; }
+  // Whether copying a snapshot takes a good part of the interval.
+  bool is_costly() const { return is_costly_; }
   Round rounds_in(Duration time) const;
 
-  // `front` is the latest cut that any node has passed.
-  void note_front(Time now, Round front);
+  struct Reading {
+    Round front = 0;  // The latest cut that any node has passed,
+    Round back = 0;   // that all have,
+    Round done = 0;   // and that has come to something.
+  };
+  // Gives the first period. `notice` is how long the nodes may go without a directive.
+  void expect(double rate, Duration notice);
+  void note(Time now, const Reading& reading, double scheduled_rate);
   // The front will jump, which says nothing of the rate.
   void lose_track() {
     sample_.reset();
@@ -31,24 +39,18 @@ class CutSchedule {
   }
   // Whether the rate has been measured since then.
   bool on_track() const { return on_track_; }
-  void finish_before(Time now, Round cut);
-  // Some nodes heard of these too late.
-  void abandon(const std::vector<Round>& missed);
-  // `notice` is how long the nodes may take to hear of a cut. It must lie beyond `held`.
-  void name_next(Time now, Duration notice, Round held);
 
  private:
-  Round depth_;
-  Round most_under_way_;
-  Duration shortest_period_;
-  Duration longest_period_;
-  std::vector<Round> under_way_;
-  Time named_at_{};
-  Time crossed_at_ = kNever;  // When the oldest of them had been taken by every node.
-  Time rest_until_{};
-  int misses_ = 0;
-  Round front_ = 0;
-  std::optional<std::pair<Time, Round>> sample_;  // Of the front.
+  double ideal_period(double rate) const;
+
+  std::uint32_t most_pending_;
+  Round least_period_;
+  Duration interval_;
+  bool is_costly_;
+  Round period_ = 0;
+  std::optional<Time> changed_at_;  // Nothing while the period is a guess.
+  std::optional<std::pair<Time, Reading>> sample_;
+  Duration fruitless_{};  // For how long all nodes have moved, with no cut done.
   double rate_ = 0;
   bool on_track_ = false;
 };

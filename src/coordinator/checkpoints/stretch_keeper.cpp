@@ -28,13 +28,14 @@ void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
     for (const NodeId node : shelf.nodes) by_node.at(node).push_back(&shelf);
   }
   complete_ = safe_ = stock_.wanted.within(Rounds{1, kUnfinished});
+  found_.resize(by_node.size());
   exposed_.resize(by_node.size());
   orders_.clear();
   for (NodeId node = 0; node < by_node.size(); ++node) assess(node, by_node[node]);
 }
 
 void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves) {
-  RoundSet anywhere;
+  RoundSet& anywhere = found_[node] = {};
   std::map<RackId, Coverage> by_rack;
   for (const Shelf* shelf : shelves) {
     anywhere.add(shelf->stretches);
@@ -69,6 +70,10 @@ void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const She
   const MachineId keeper =
       stock_.keepers.next(stock_.placement[node], staying, {}, stock_.enough, Keepers::Disk::roomy);
   if (keeper != kNoMachine) orders_[{keeper, id, source}].push_back(node);
+}
+
+bool StretchKeeper::has_records(NodeId node, Rounds stretches) const {
+  return found_.at(node).covers(stock_.wanted.within(stretches));
 }
 
 std::vector<Shelf> StretchKeeper::shelves_of(const std::vector<NodeId>& nodes) const {

@@ -19,6 +19,7 @@ class StretchKeeper {
   const RoundSet& complete() const { return complete_; }
   const RoundSet& safe() const { return safe_; }
   const std::vector<Shelf>& shelves() const { return stock_.shelves; }
+  bool has_records(NodeId node, Rounds stretches) const;  // Of those that are wanted, on any machine that is up.
   std::vector<Shelf> shelves_of(const std::vector<NodeId>& nodes) const;
 
   // Whether some record has too few copies, and there is room for another.
@@ -44,7 +45,8 @@ class StretchKeeper {
   Stock stock_;
   RoundSet complete_;
   RoundSet safe_;
-  std::vector<RoundSet> exposed_;  // By node: the records that there are, but on too few disks.
+  std::vector<RoundSet> found_;    // By node: the records that there are,
+  std::vector<RoundSet> exposed_;  // and those of them that are on too few disks.
   std::map<std::tuple<MachineId, StretchId, MachineId>, std::vector<NodeId>> orders_;  // By keeper, stretch and source.
 };
 

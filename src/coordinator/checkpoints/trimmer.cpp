@@ -9,7 +9,9 @@ constexpr Duration kTrimPeriod = 2s;
 Round Trimmer::round_now(const Plan& plan, NodeId node) const {
   const NodeReport& report = progress_.nodes[node];
   if (report.generation == plan.generation) return report.round;
-  return plan.cuts.empty() ? 0 : plan.cuts[cuts_.shape().part[node]];
+  const Generation cell = plan.cell_of(plan.placement[node]);
+  const bool is_kept = cell != 0 && cell != plan.generation;  // It need not have reached the others' cut.
+  return plan.cuts.empty() || is_kept ? 0 : plan.cuts[cuts_.shape().part[node]];
 }
 
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.

@@ -42,13 +42,14 @@ std::vector<std::uint16_t> patience_ms(const Plan& plan, const Graph& graph) {
   return patience;
 }
 
-void note_hangs(Plan& plan, const CutShape& shape, const Progress& progress) {
+void note_hangs(Plan& plan, const std::vector<Round>& whole, const CutShape& shape, const Progress& progress) {
   for (NodeId node = 0; node < progress.nodes.size(); ++node) {
     const NodeReport& report = progress.nodes[node];
     if (!report.hangs && !plan.hangs.contains(node)) continue;
     Hangs& hangs = plan.hangs[node];
     if (report.hangs) hangs.raise_to(*report.hangs);
-    hangs.start_from(plan.cuts[shape.part[node]]);
+    const bool starts = plan.cell_of(plan.placement[node]) > plan.generation;
+    hangs.start_from((starts ? plan.cuts : whole)[shape.part[node]]);
     if (hangs.empty()) plan.hangs.erase(node);
   }
 }
@@ -56,12 +57,13 @@ void note_hangs(Plan& plan, const CutShape& shape, const Progress& progress) {
 }  // namespace
 
 Restarts::Restarts(Loop& loop, std::shared_ptr<const Graph> graph, const Progress& progress, const LinkCounts& links,
-                   const CutKeeper& cuts, const Shortages& shortages, const Pace& pace)
+                   const CutKeeper& cuts, const StretchKeeper& stretches, const Shortages& shortages, const Pace& pace)
     : loop_(loop),
       graph_(std::move(graph)),
       progress_(progress),
       links_(links),
       cuts_(cuts),
+      stretches_(stretches),
       shortages_(shortages),
       pace_(pace),
       placer_(loop, graph_) {}
@@ -172,15 +174,16 @@ void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
     if (placement[node] != plan.placement[node]) plan.moved_in[node] = reports.cluster().history.next().sequence;
   }
   if (cuts_.wants_all_back() || recomputes(plan)) plan.halt();
-  const std::vector<bool> survives = choose_survivors(plan, *graph_, cuts_.shape(), reports, placement, cuts);
+  Restart restart = choose_restart({plan, placement, *graph_, reports, progress_, cuts_, stretches_}, cuts);
   std::vector<Generation> cells;
-  for (MachineId id = 0; id < survives.size(); ++id)
-    cells.push_back(survives[id] ? plan.cell_of(id) : plan.generation + 1);
+  for (MachineId id = 0; id < restart.survives.size(); ++id)
+    cells.push_back(restart.survives[id] ? plan.cell_of(id) : plan.generation + 1);
   plan.cells = std::move(cells);
   plan.placement = std::move(placement);
   plan.patience_ms = patience_ms(plan, *graph_);
-  plan.cuts = std::move(cuts);
-  note_hangs(plan, cuts_.shape(), progress_);
+  plan.cuts = std::move(restart.cuts);
+  plan.passed = std::move(restart.passed);
+  note_hangs(plan, cuts, cuts_.shape(), progress_);
   plan.halted = false;
   ++plan.generation;
   if (plan.origin_unix_ns == 0) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/checkpoints/cut_keeper.hpp"
+#include "coordinator/checkpoints/stretch_keeper.hpp"
 #include "coordinator/facts/link_counts.hpp"
 #include "coordinator/nodes/pace.hpp"
 #include "coordinator/nodes/placer.hpp"
@@ -16,7 +17,7 @@ class Restarts {
  public:
   // Its owner keeps all of these up to date.
   Restarts(Loop& loop, std::shared_ptr<const Graph> graph, const Progress& progress, const LinkCounts& links,
-           const CutKeeper& cuts, const Shortages& shortages, const Pace& pace);
+           const CutKeeper& cuts, const StretchKeeper& stretches, const Shortages& shortages, const Pace& pace);
 
   std::vector<Candidate> hosts(const Plan& plan, const RunReports& reports) const;
   // Nothing while they are being worked out.
@@ -34,6 +35,7 @@ class Restarts {
   const Progress& progress_;
   const LinkCounts& links_;
   const CutKeeper& cuts_;
+  const StretchKeeper& stretches_;
   const Shortages& shortages_;
   const Pace& pace_;
   Placer placer_;

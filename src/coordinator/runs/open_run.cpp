@@ -33,6 +33,22 @@ void keep_to_graph(RunReport& report, const Graph& graph) {
   }
 }
 
+// By what their members have been told, and not by any count that an operator could give up.
+std::map<LogId, Round> committed_without_heads(const Plan& plan, const Graph& graph, const RunReports& reports,
+                                               MachineId reader) {
+  std::map<LogId, Round> ends;
+  for (LogId feed = 0; graph.is_feed(feed) && !plan.unproven; ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    if (plan.placement[graph.log(feed).node] != reader || log.borrowed) continue;
+    if (!log.tail.is_being_sealed() || log.tail.recovered) continue;
+    for (const Member& member : log.tail.ensemble.members) {
+      const Holding* holding = reports.holding(member.machine, feed);
+      if (holding != nullptr) ends[feed] = std::max(ends[feed], holding->committed);
+    }
+  }
+  return ends;
+}
+
 }  // namespace
 
 OpenRun::OpenRun(Loop& loop, Store& store, const Plan& plan)
@@ -152,6 +168,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   for (const auto& [feed, end] : feed_limits_) {
     if (plan.logs[feed].tail.head() == machine) directive.feed_limits[feed] = end;
   }
+  directive.committed = committed_without_heads(plan, steering_->graph(), reports, machine);
   directive.restarts = sources_to_restart(plan, reports, machine);
   if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);
   if (const CopiesByMachine& repairs = steering_->pressing_repairs(); repairs.contains(machine))

@@ -31,7 +31,7 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       cuts_(loop, graph_),
       recomputation_(loop, graph_),
       senders_(loop, *graph_),
-      restarts_(loop, graph_, progress_, links_, cuts_, shortages_, pace_),
+      restarts_(loop, graph_, progress_, links_, cuts_, stretches_, shortages_, pace_),
       trimmer_(*graph_, progress_, cuts_) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,

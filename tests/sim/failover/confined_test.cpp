@@ -30,6 +30,36 @@ TEST_F(Confined, AKilledNodeTakesOnlyItsCellBackAndTheOutputGoesOn) {
   EXPECT_EQ(array.share_centred(), 1);
 }
 
+// The feed's node must make again what its link to the engine beside it held. `sum` is another delay from that cut.
+TEST_F(Confined, ACellStartsFromACutThatTheOutputHasYetToReach) {
+  const Round before = array.made;
+  array.cluster.node_process(engine(5))->kill();
+  array.time_to_rewind();
+  EXPECT_GT(array.cluster.plan().cuts[0] + kDelay + 500, before);
+  array.run_for(3s);
+  EXPECT_THAT(array.went_back, ElementsAre("engine5", "feed5"));
+}
+
+TEST_F(Confined, SoDoesOneWhoseMachineIsLost) {
+  const Round before = array.made;
+  array.computer(5).kill_all();
+  array.time_to_rewind();
+  EXPECT_GT(array.cluster.plan().cuts[0] + kDelay + 600, before);
+  array.run_for(3s);
+  EXPECT_LE(array.went_back.size(), 6U);
+  EXPECT_LT(array.longest_gap / 1ms, 50);
+}
+
+TEST_F(Confined, AStormOfFailuresKeepsNoCutFromBeingTaken) {
+  for (NodeId strike = 0; strike < 60; ++strike) {
+    if (Process* node = array.cluster.node_process(engine(2 + strike % 6))) node->kill();
+    array.run_for(100ms);
+  }
+  EXPECT_GT(array.cluster.plan().generation, 50U);
+  EXPECT_GT(array.made, 12'000U);
+  EXPECT_GT(array.cluster.status().value().checkpoint + 2 * kDelay + 1000, array.made);
+}
+
 TEST_F(Confined, AFrozenMachineTakesBackOnlyThoseThatGetItsNodesAndDoesNoHarmWhenItWakes) {
   array.computer(5).pause_all();
   array.run_for(3s);

@@ -20,6 +20,7 @@ output = [{ name = "out", from = "sum" }]
 )";
 constexpr NodeId kDish = 0;
 constexpr NodeId kTone = 1;
+constexpr NodeId kSum = 2;
 
 TEST(Trimming, SparesTheInputThatAReplayHasYetToRead) {
   World world{1, Weather{}};
@@ -38,7 +39,7 @@ TEST(Trimming, SparesTheInputThatAReplayHasYetToRead) {
   };
   hang_followers(Drive::Hang::writes);
   world.run_for(600ms);
-  cluster.node_process(kTone)->kill();
+  for (const NodeId node : {kTone, kSum}) cluster.node_process(node)->kill();
   ASSERT_TRUE(world.run_until([&] { return cluster.plan().generation == 2; }, world.now() + 1s));
   cluster.node_process(kDish)->pause();
   hang_followers(Drive::Hang::nothing);

@@ -1,6 +1,6 @@
 #include "coordinator/checkpoints/cut_keeper.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "graph/graph_file.hpp"
 #include "world/world.hpp"
@@ -52,6 +52,18 @@ struct LaterCut : testing::Test {
 
 TEST_F(LaterCut, IsNotWorthARewindIfTheNodeWillSoonBeThere) { EXPECT_FALSE(leads_to_a_rewind(kStart + 8)); }
 TEST_F(LaterCut, IsWorthARewindIfItSavesALongReplay) { EXPECT_TRUE(leads_to_a_rewind(kStart + 100'000)); }
+
+// The output is not being saved, so no cut comes to be held.
+TEST_F(LaterCut, IsThinnedOutOnceThereAreManyButForTheNewestAndTheRoundest) {
+  ClusterMap map{{.machines = plan.machines}};
+  FailureDetector detector(loop, map, 0);
+  Report report{.machine = plan.machines[0], .runs = {{plan.run, {.started = plan.generation}}}};
+  for (Round cut = 128; cut <= 19 * 128; cut += 128) report.runs[plan.run].checkpoints.push_back({cut, false, {0}});
+  detector.hear(report);
+  detector.update(map);
+  keeper.update(plan, {detector, map, plan.run}, {.logs = {{}}, .nodes = {{.generation = 2, .round = 2500}}});
+  EXPECT_THAT(keeper.directives()[0].thinned, testing::UnorderedElementsAre(128, 3 * 128, 5 * 128));
+}
 
 // Two machines have a cut for every 100 rounds up to 1,000, and 250 rounds are to be retained.
 std::vector<Round> retained_when_trimmed_to(Round trimmed) {
