@@ -106,7 +106,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
       if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports);
       continue;
     }
-    choose_saving(part);
+    choose_saving(part, plan, reports);
     const CutSchedule& schedule = part.schedule;
     part.directive.period = schedule.period();
     part.directive.most_pending = schedule.most_pending();
@@ -337,9 +337,16 @@ void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& pl
   wants_rewind_ |= plan.generation == part.passed_in;
 }
 
-void CutKeeper::choose_saving(Part& part) const {
+// Full disks take no first checkpoint that is too early to let a file be trimmed, so such a one gives way to a later.
+void CutKeeper::choose_saving(Part& part, const Plan& plan, const RunReports& reports) const {
   Round& saving = part.directive.saving;
-  if (part.has_whole(saving) && saving > part.safe && saving <= part.usable) return;
+  const auto frees_nothing = [&](LogId log) { return saving < LogTuning{}.file_bytes / plan.logs[log].frame_bytes; };
+  bool is_refused = false;
+  const bool is_overdue = part.safe == 0 && part.held > saving && loop_.now() >= part.save_at + kStallPatience;
+  if (is_overdue && std::ranges::all_of(part.logs, frees_nothing)) {
+    for (MachineId id = 0; id < plan.machines.size(); ++id) is_refused |= reports.short_of_disk(id);
+  }
+  if (part.has_whole(saving) && saving > part.safe && saving <= part.usable && !is_refused) return;
   saving = 0;
   if (part.held <= part.safe || loop_.now() < part.save_at) return;
   saving = part.held;

@@ -114,7 +114,7 @@ class CutKeeper {
   bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
   void go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
                          const Progress& progress);
-  void choose_saving(Part& part) const;
+  void choose_saving(Part& part, const Plan& plan, const RunReports& reports) const;
   void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const;
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);

@@ -2,15 +2,15 @@
 """963, with a state of 8 MiB. With `--retain` a run needs only so much room.
 
 Another program fills the disks while the graph is far beyond its last checkpoint. The next does not fit the 2 MiB that are set aside, so the input that has been read is
-never trimmed. With `restart`, every agent is restarted on its full disk. It needs `unshare`, and mounts small file systems of its own."""
+never trimmed. With `restart`, every agent is restarted on its full disk; with `first` likewise, and the run has no checkpoint yet. It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 968
-# Cases: restart
+# Cases: restart, first
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
-B, FIRST, UNWATCHED, N = 4096, 1000, 45000, 90000
+B, FIRST, UNWATCHED, N = 4096, 4 if "first" in sys.argv else 1000, 45000, 90000
 with Lab() as c:
     c.graph.write_text(GRAPH.replace("seed = 1 }", "seed = 1, pages = 2048 }").replace(f"frame = {F}", f"frame = {B}").replace("rate = 2000", "rate = 10000") + f"frame = {F}\n")
     disks = [c.root / f"m{i}" for i in range(3)]
@@ -41,7 +41,7 @@ with Lab() as c:
                 while True: f.write(bytes(1 << 20))
         threading.Thread(target=lambda: (send.rest.join(), send(N)), daemon=True).start()
         c.start("etcd")
-        for disk in disks * ("restart" in sys.argv): c.kill(disk.name); c.start(disk.name)
+        for disk in disks * bool({"restart", "first"} & set(sys.argv)): c.kill(disk.name); c.start(disk.name)
         last, since, x = None, time.time(), None
         while time.time() < since + 40 and not (x and x["state"] == "done"):
             time.sleep(1); need(x := until(c.status, 60), "status")
