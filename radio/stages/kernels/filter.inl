@@ -37,6 +37,27 @@ void fold_taps(const Channelise& job, std::size_t spectrum) {
   }
 }
 
+// The same sums for one lane, a line at a time, so that they do not wait for each other and the compiler has a loop to
+// vectorise.
+inline void fold_one_spectrum(const Channelise& job, std::size_t spectrum) {
+  const std::size_t parts = 2 * job.channels;
+  const auto* first = reinterpret_cast<const std::int8_t*>(job.samples) + spectrum * parts;
+  auto* scratch = reinterpret_cast<float*>(job.scratch);
+  for (std::size_t part = 0; part < parts; part += kLineParts) {
+    const WindowLine* lines = job.window + part / kLineParts * job.taps;
+    float sums[kLineParts];
+#pragma GCC unroll 1
+    for (std::size_t i = 0; i < kLineParts; ++i) sums[i] = static_cast<float>(first[part + i]) * lines[0].weights[i];
+    for (std::size_t tap = 1; tap < job.taps; ++tap) {
+      const std::int8_t* row = first + tap * parts + part;
+#pragma GCC unroll 1
+      for (std::size_t i = 0; i < kLineParts; ++i) sums[i] += static_cast<float>(row[i]) * lines[tap].weights[i];
+    }
+    for (std::size_t i = 0; i < kLineParts && part + i < parts; i += 2)
+      std::memcpy(&scratch[2 * job.entries[(part + i) / 2]], &sums[i], 2 * sizeof(float));
+  }
+}
+
 // The butterflies of one step, among points that are in registers.
 template <bool kFirst, std::size_t kHalf, std::size_t kRadix>
 [[gnu::always_inline]] inline void join(Complexes (&points)[kRadix], const Complex* twiddles) {
@@ -126,7 +147,7 @@ inline void channelise(const Channelise& job) {
   const auto store = job.fringe != nullptr ? (job.real ? store_channels<true, true> : store_channels<false, true>)
                                            : (job.real ? store_channels<true, false> : store_channels<false, false>);
   for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; spectrum += kLanes) {
-    (job.taps == 4 ? fold_taps<4> : fold_taps<0>)(job, spectrum);
+    (kLanes == 1 ? fold_one_spectrum : job.taps == 4 ? fold_taps<4> : fold_taps<0>)(job, spectrum);
     transform(job, job.passes.size() - 1, reinterpret_cast<Complexes*>(job.scratch), 1, 0);
     store(job, spectrum);
   }
