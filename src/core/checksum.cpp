@@ -52,7 +52,9 @@ std::uint32_t checksum(ByteView bytes, std::uint32_t seed) {
 
 void extend_checksums(std::span<std::uint32_t> sums, const std::byte* bytes, std::size_t size, std::size_t stride) {
   std::size_t i = 0;
-  if (size % 4 == 0 && __builtin_cpu_supports("sse4.2")) {
+  // With vectors of 512 bits, ISA-L is twice as fast on a whole frame.
+  const bool is_long = size >= 2 * kKiB && __builtin_cpu_supports("vpclmulqdq") && __builtin_cpu_supports("avx512f");
+  if (!is_long && size % 4 == 0 && __builtin_cpu_supports("sse4.2")) {
     for (; i + kLanes <= sums.size(); i += kLanes) extend_in_lanes(&sums[i], bytes + i * stride, size, stride);
   }
   for (; i < sums.size(); ++i) sums[i] = checksum({bytes + i * stride, size}, sums[i]);
