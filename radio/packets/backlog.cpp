@@ -1,6 +1,7 @@
 #include "radio/packets/backlog.hpp"
 
 #include <cstring>
+#include <utility>
 
 namespace tidelock::radio {
 
@@ -42,21 +43,21 @@ bool Backlog::append(Buffer values) {
   return true;
 }
 
-Buffer Backlog::frames(Round first, Round count) const {
-  const Position from = position_of_round(first, round_bytes_);
+Buffers Backlog::parts(Round first, Round count) const {
+  Position next = position_of_round(first, round_bytes_);
   const Position to = position_of_round(first + count, round_bytes_);
-  TL_ASSERT(begin_ <= from && to <= end_);
-  return Buffer::build(to - from, [&](std::span<std::byte> frames) {
-    auto next = frames.begin();
-    auto stretch = std::ranges::upper_bound(stretches_, from, {}, &Stretch::end);
-    for (; stretch != stretches_.end() && stretch->position < to; ++stretch) {
-      const Position start = std::max(from, stretch->position);
-      std::fill(next, frames.begin() + (start - from), kFlagByte);
-      next = std::copy_n(stretch->values.data() + (start - stretch->position), std::min(to, stretch->end()) - start,
-                         frames.begin() + (start - from));
-    }
-    std::fill(next, frames.end(), kFlagByte);
-  });
+  TL_ASSERT(begin_ <= next && to <= end_);
+  Buffers parts;
+  const auto flag_before = [&](Position end) {
+    if (next < end) parts.emplace_back(std::string(end - std::exchange(next, end), static_cast<char>(kFlagByte)));
+  };
+  auto stretch = std::ranges::upper_bound(stretches_, next, {}, &Stretch::end);
+  for (; stretch != stretches_.end() && stretch->position < to; next = stretch++->end()) {
+    flag_before(stretch->position);
+    parts.push_back(stretch->values.slice(next - stretch->position, to - next));
+  }
+  flag_before(to);
+  return parts;
 }
 
 RoundSet Backlog::flagged(Rounds rounds) const {

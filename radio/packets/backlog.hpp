@@ -41,7 +41,8 @@ class Backlog {
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);
-  Buffer frames(Round first, Round count) const;
+  Buffers parts(Round first, Round count) const;  // Of those frames, with no copy.
+  Buffer frames(Round first, Round count) const { return Buffer::join(parts(first, count)); }
   RoundSet flagged(Rounds rounds) const;  // Those of them that lack any samples.
   RoundSet lacking(Rounds rounds) const;  // The same by bytes, from the start of those rounds.
   // Fills its gaps from another receiver's frames, but for the bytes that that one lacks. It takes nothing if the two

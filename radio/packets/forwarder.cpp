@@ -148,7 +148,7 @@ void Forwarder::send() {
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());
     client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));
-    client_->push(backlog_.frames(client_->end(), count));
+    client_->push_parts(backlog_.parts(client_->end(), count));
   }
   if ((client_->end() < backlog_.ready() || is_behind_log()) && view_.loop().now() - found_at_ > kCatchUpPeriod)
     catch_up();

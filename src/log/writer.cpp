@@ -7,9 +7,10 @@ namespace {
 constexpr Duration kCheckPeriod = 20ms;
 constexpr Duration kPatience = 5s;  // A head repeats itself more often than this.
 constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
-
-// A head that is late may have more messages than it can handle, so it gets fewer, and fuller ones.
-Duration gather_time(std::size_t in_flight) { return in_flight <= 2 ? 8ms : in_flight == 3 ? 32ms : 96ms; }
+constexpr std::size_t kMostGatheredBytes = 7 * kLogBatchBytes / 4;
+constexpr std::size_t kUsuallyInFlight = 2;  // Messages.
+constexpr Duration kOutputPeriod = 8ms;      // Somebody waits for it, and a run has few.
+constexpr Duration kFeedPeriod = 16ms;
 }  // namespace
 
 LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender)
@@ -36,17 +37,36 @@ bool LogWriter::stands_by() const {
   return !sender_.machine.empty() && access_.directory.machines[layout().tail.head()].name != sender_.machine;
 }
 
-void LogWriter::push(Buffer frames) {
-  const Round count = frames.size() / frame_bytes_;
-  TL_ASSERT(count > 0 && count <= room() && frames.size() % frame_bytes_ == 0);
+void LogWriter::push_parts(Buffers parts) {
+  const std::size_t bytes = Buffer::total_size(parts);
+  const Round count = bytes / frame_bytes_;
+  TL_ASSERT(count > 0 && count <= room() && bytes % frame_bytes_ == 0);
   if (settled()) progress_at_ = access_.loop.now();
-  if ((end_ - sent_ + count) * frame_bytes_ > kLogBatchBytes) send_gathered();
-  gathered_.push_back(std::move(frames));
+  if ((end_ - sent_) * frame_bytes_ + bytes > kMostGatheredBytes) send_gathered();
+  const bool is_first = gathered_.empty();
+  std::ranges::move(parts, std::back_inserter(gathered_));
   end_ += count;
-  in_flight_.erase(in_flight_.begin(), std::ranges::upper_bound(in_flight_, acked_));
-  const Duration wait = sent_at_ + gather_time(in_flight_.size()) - access_.loop.now();
-  if (wait <= 0ms || room() == 0 || (end_ - sent_) * frame_bytes_ >= kWorthSendingBytes) return send_gathered();
-  if (gathered_.size() == 1) access_.loop.after(wait, gathering_.guard([this] { send_gathered(); }));
+  const bool fills_window = (end_ - sent_) * frame_bytes_ >= std::max(kWorthSendingBytes, window_ * frame_bytes_ / 4);
+  if (room() == 0 || fills_window || bytes >= kWorthSendingBytes) return send_gathered();
+  if (is_first) send_in_time();
+}
+
+void LogWriter::send_in_time() {
+  gathering_.renew();
+  const Duration wait = time_to_gather();
+  wait > 0ms ? access_.loop.after(wait, gathering_.guard([this] { send_gathered(); })) : send_gathered();
+}
+
+Duration LogWriter::time_to_gather() const {
+  const Duration period = layout().is_feed ? kFeedPeriod : kOutputPeriod;
+  // A head that is late may have more messages than it can handle, so it gets fewer, and fuller ones.
+  const Duration interval = unacked_.size() <= kUsuallyInFlight       ? period
+                            : unacked_.size() == kUsuallyInFlight + 1 ? 32ms
+                                                                      : 96ms;
+  const Duration wait = sent_at_ + interval - access_.loop.now();
+  if (wait <= 0ms || !layout().is_feed) return wait;
+  // To the nearest multiple of the period, by a clock that all senders share.
+  return wait + period / 2 - (access_.loop.unix_time() + wait + period / 2) % period;
 }
 
 // A later recovery may never have heard of that epoch, and may go on with a lower one.
@@ -65,12 +85,10 @@ Append LogWriter::append_of(Rounds rounds) const {
 void LogWriter::send_gathered() {
   if (gathered_.empty()) return;
   gathering_.renew();
-  unacked_.insert(unacked_.end(), gathered_.begin(), gathered_.end());
-  if (connection_) send(*connection_, append_of({sent_, end_}), std::move(gathered_));
-  gathered_.clear();
+  unacked_.push_back({{sent_, end_}, std::exchange(gathered_, {})});
+  if (connection_) send(*connection_, append_of({sent_, end_}), unacked_.back().parts);
   sent_ = end_;
   sent_at_ = access_.loop.now();
-  in_flight_.push_back(sent_);
 }
 
 void LogWriter::keep_connected() {
@@ -97,12 +115,8 @@ void LogWriter::keep_connected() {
   connection_->on_progress = [this] { heard_at_ = answered_at_ = access_.loop.now(); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   if (on_detour_) send(*connection_, Detour{access_.directory.run, log_, dialled_});
-  Rounds rounds{acked_, acked_};
-  send(*connection_, append_of(rounds));
-  for (const Buffer& frames : unacked_) {
-    rounds = {rounds.end, rounds.end + frames.size() / frame_bytes_};
-    send(*connection_, append_of(rounds), {frames});
-  }
+  send(*connection_, append_of({acked_, acked_}));
+  for (const Batch& batch : unacked_) send(*connection_, append_of(batch.rounds), batch.parts);
 }
 
 void LogWriter::receive(const Message& message) {
@@ -120,15 +134,20 @@ void LogWriter::receive(const Message& message) {
   acked_in_ = acked.epoch;
   acked_under_ = acked.fenced_at;
   accepted_ |= acked.end >= acked_;
+  const bool was_late = unacked_.size() > kUsuallyInFlight;
   while (acked_ < acked.end) {
-    Buffer& oldest = unacked_.front();
-    const Round count = std::min<Round>(acked.end - acked_, oldest.size() / frame_bytes_);
-    oldest = oldest.slice(count * frame_bytes_);
-    if (oldest.empty()) unacked_.pop_front();
-    acked_ += count;
+    Batch& oldest = unacked_.front();
+    acked_ = std::min(acked.end, oldest.rounds.end);
+    if (acked_ == oldest.rounds.end) {
+      unacked_.pop_front();
+    } else {
+      oldest.parts = Buffer::slice_of(oldest.parts, (acked_ - oldest.rounds.first) * frame_bytes_);
+      oldest.rounds.first = acked_;
+    }
     progress_at_ = heard_at_;
   }
   flagged_.remove({0, acked_});
+  if (was_late && !gathered_.empty()) send_in_time();
   note_told();
   on_acked({acked_, acked.read, acked.notice});
 }

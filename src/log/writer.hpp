@@ -3,7 +3,8 @@
 //
 // A message costs a sync on every member and a dozen wake-ups on its way to the graph, however little it holds. So
 // frames that come in a trickle are gathered for a few milliseconds, here at the source, and everything after sees
-// fewer batches.
+// fewer batches. All feeds cut theirs at the same moments of the wall clock, so that a machine wakes once for the ten
+// shards that it holds, and its disk syncs them together. A clock that is wrong costs only that.
 #pragma once
 
 #include <deque>
@@ -27,7 +28,8 @@ class LogWriter {
   Duration waited() const { return settled() ? 0ms : access_.loop.now() - progress_at_; }
   // How many frames the next push may have.
   Round room() const;
-  void push(Buffer frames);
+  void push(Buffer frames) { push_parts({std::move(frames)}); }
+  void push_parts(Buffers parts);  // Whole frames together, though not each by itself.
   // Has these rounds counted as flagged. Call it before they are pushed.
   void flag(const RoundSet& rounds) { flagged_.add(rounds); }
 
@@ -35,11 +37,18 @@ class LogWriter {
   std::function<void(const Refused&)> on_refused;  // Nothing follows it.
 
  private:
+  struct Batch {
+    Rounds rounds;
+    Buffers parts;
+  };
+
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   Epoch acked_in() const;
   void note_told() const;
   Append append_of(Rounds rounds) const;
   void keep_connected();
+  Duration time_to_gather() const;
+  void send_in_time();
   void send_gathered();
   void receive(const Message& message);
 
@@ -51,12 +60,11 @@ class LogWriter {
   Round acked_;
   Round end_;
   Round sent_;
-  std::deque<Buffer> unacked_;  // From `acked_` up to `sent_`.
-  Buffers gathered_;            // From there up to `end_`.
+  std::deque<Batch> unacked_;  // From `acked_` up to `sent_`.
+  Buffers gathered_;           // From there up to `end_`.
   RoundSet flagged_;
   Time sent_at_ = -kNever;
-  std::deque<Round> in_flight_;  // Where each message ends that is not yet acknowledged.
-  bool answered_ = false;        // On this connection.
+  bool answered_ = false;  // On this connection.
   bool accepted_ = false;
   bool refused_ = false;
   std::size_t detours_ = 0;  // The followers take turns, since one of them may be cut off too.

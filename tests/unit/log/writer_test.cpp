@@ -43,9 +43,17 @@ TEST_F(Writer, SendsALoneFrameAtOnceAndGathersThoseCloseBehindIt) {
 }
 
 TEST_F(Writer, NeverGathersMoreThanOneMessageHolds) {
-  for (const Round count : {1, 100, 256, 100, 100, 3}) push(count);
+  for (const Round count : {1, 100, 256, 100, 100, 100, 100, 49, 3}) push(count);
   world.run_for(1s);
-  EXPECT_EQ(batches, (std::vector<Round>{1, 100, 256, 200, 3}));
+  EXPECT_EQ(batches, (std::vector<Round>{1, 356, 400, 52}));
+}
+
+TEST_F(Writer, CutsAFeedsBatchesAtMultiplesOfThePeriodWheneverItBegan) {
+  directory.logs[0].is_feed = true;
+  world.run_for(21'500us - client.loop().unix_time() % 16ms);
+  for (int i = 0; i < 40; ++i) push(1), world.run_for(1ms);
+  world.run_for(1s);
+  EXPECT_EQ(batches, (std::vector<Round>{1, 10, 16, 13}));
 }
 
 }  // namespace
