@@ -2,7 +2,8 @@
 
 namespace tidelock {
 namespace {
-constexpr std::size_t kMostPieces = 4;
+constexpr std::size_t kUsualPieces = 4;
+constexpr std::size_t kClientsBytes = 16 * kLogBatchBytes;  // On their way, if that takes more pieces.
 }  // namespace
 
 void RangeReader::read(Rounds wanted, std::function<void(Frames)> done) {
@@ -22,15 +23,20 @@ void RangeReader::read_plainly() {
   });
 }
 
-// A machine does this only for shards, since a head lets go of what is before the furthest round that one has asked
-// for. And one that reads many feeds has enough on its way already.
+// A machine does this for a feed only while it comes from shards, since a head lets go of what is before the furthest
+// round that one has asked for. And one that reads many logs has enough on its way already.
 std::size_t RangeReader::most_pieces() const {
-  if (access_.self == kNoMachine) return kMostPieces;
-  if (!is_decoding_) return 0;
   const Directory& directory = access_.directory;
-  const std::size_t feeds = std::ranges::count_if(directory.logs, &LogLayout::is_feed);
-  const std::size_t share = kMostPieces * directory.machines.size() / std::max<std::size_t>(1, feeds);
-  return share < 2 ? 0 : std::min(share, kMostPieces);
+  const LogLayout& layout = directory.logs[log_];
+  if (reader_.obstacle(wanted_.first)) return 0;
+  if (access_.self == kNoMachine) {
+    const Round piece = Gatherer::most_rounds(layout, layout.segment_of(wanted_.first).code);
+    return std::max(kUsualPieces, kClientsBytes / std::max(kLogBatchBytes, piece * layout.frame_bytes));
+  }
+  if (layout.is_feed && !is_decoding_) return 0;
+  const std::size_t logs = std::ranges::count(directory.logs, layout.is_feed, &LogLayout::is_feed);
+  const std::size_t share = kUsualPieces * directory.machines.size() / logs;
+  return share < 2 ? 0 : std::min(share, kUsualPieces);
 }
 
 void RangeReader::start_pieces() {

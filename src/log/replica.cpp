@@ -39,8 +39,8 @@ void Replica::doubt(Rounds rounds, const Task& then) {
   const Rounds batch = readable({durable_.next(rounds.first), rounds.end});
   if (batch.empty()) return then();
   ++doubts_;
-  read_file(batch, Source::cache_or_medium, [this, batch, rounds, then](const Buffer& records) {
-    inspect(batch, records);
+  read_file(batch, Source::cache_or_medium, [this, batch, rounds, then](const Checked& read) {
+    inspect(batch, read);
     doubt({batch.end, rounds.end}, then);
     --doubts_;
     write_next();
@@ -49,19 +49,28 @@ void Replica::doubt(Rounds rounds, const Task& then) {
 }
 
 // The rounds must all be in one file.
-void Replica::read_file(Rounds rounds, Source source, std::function<void(Buffer)> done) {
+void Replica::read_file(Rounds rounds, Source source, std::function<void(const Checked&)> done) {
   const FileSpan span = files_.locate(files_.file_from(rounds.first), rounds);
-  if (source == Source::medium)
-    return disk_.read_afresh(span.path, span.offset, span.size, life_.guard(std::move(done)));
-  disk_.read(span.path, span.offset, span.size, life_.guard(std::move(done)));
+  auto check = life_.guard([this, first = rounds.first, done = std::move(done)](const Buffer& records) {
+    const auto work = [format = format_, first, records] {
+      Checked read{records, format.count(format.sound_prefix(first, records))};
+      for (Round i = 0; i < read.sound; ++i)
+        read.commit_mark = std::max(read.commit_mark, format.commit_mark(first, records, i));
+      return read;
+    };
+    loop_.do_or_share(records.size(), work, life_.guard(done));
+  });
+  if (source == Source::medium) return disk_.read_afresh(span.path, span.offset, span.size, std::move(check));
+  disk_.read(span.path, span.offset, span.size, std::move(check));
 }
 
 // Forgets the rounds whose records are unsound or absent, and returns the records before the first of them.
-Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
+Buffer Replica::inspect(Rounds rounds, const Checked& read) {
+  const Buffer& records = read.records;
   const Round present = format_.count(records);
-  const Round sound_prefix = format_.count(format_.sound_prefix(rounds.first, records));
-  for (Round i = 0; i < present; ++i) {
-    if (i < sound_prefix || format_.is_sound(rounds.first, records, i)) {
+  commit_mark_ = std::max(commit_mark_, read.commit_mark);
+  for (Round i = read.sound; i < present; ++i) {
+    if (format_.is_sound(rounds.first, records, i)) {
       commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.first, records, i));
     } else {
       durable_.remove({rounds.first + i, rounds.first + i + 1});
@@ -72,7 +81,7 @@ Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
   const Rounds unread{rounds.first + present, rounds.end};
   durable_.remove(unread);
   decayed_.add(unread);
-  return format_.slice(records, 0, sound_prefix);
+  return format_.slice(records, 0, read.sound);
 }
 
 void Replica::look_again(Rounds rounds) {
@@ -82,7 +91,8 @@ void Replica::look_again(Rounds rounds) {
   Rounds batch = rounds.within(*file);
   batch.end = std::min(batch.end, batch.first + format_.fit(kLogBatchBytes));
   looking_again_ = true;
-  read_file(batch, Source::medium, [this, batch, rounds](const Buffer& records) {
+  read_file(batch, Source::medium, [this, batch, rounds](const Checked& read) {
+    const Buffer& records = read.records;
     looking_again_ = false;
     for (Round i = 0; i < format_.count(records); ++i) {
       // Written again, since what can be read is not always synced.
@@ -108,8 +118,9 @@ void Replica::scrub(Rounds rounds, Task done) {
 
 void Replica::read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done) {
   if (rounds.empty() || !loaded()) return loop_.post(life_.guard([done = std::move(done)] { done({}); }));
-  read_file(rounds, source, [this, rounds, done = std::move(done)](const Buffer& records) {
-    const Buffer sound = inspect(rounds, records);
+  read_file(rounds, source, [this, rounds, done = std::move(done)](const Checked& read) {
+    const Buffer& records = read.records;
+    const Buffer sound = inspect(rounds, read);
     const Round reached = rounds.first + format_.count(sound);
     const Rounds file = files_.file_from(reached);  // Another, if that one has been trimmed meanwhile.
     if (reached < rounds.end && file.contains(reached)) {

@@ -70,11 +70,17 @@ class Replica {
 
  private:
   enum class Source { cache_or_medium, medium };
+  // What a read gave, and how many of its first records are sound.
+  struct Checked {
+    Buffer records;
+    Round sound = 0;
+    Round commit_mark = 0;  // The highest among those.
+  };
 
   void doubt(Rounds rounds, const Task& then);
-  void read_file(Rounds rounds, Source source, std::function<void(Buffer)> done);
+  void read_file(Rounds rounds, Source source, std::function<void(const Checked&)> done);
   void read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done);
-  Buffer inspect(Rounds rounds, const Buffer& records);
+  Buffer inspect(Rounds rounds, const Checked& read);
   void distrust(Rounds file, Rounds sound);
   void write_next();
   void flag(Rounds file);

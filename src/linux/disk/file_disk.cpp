@@ -94,7 +94,8 @@ void FileDisk::measure(std::vector<std::string> paths, std::function<void(std::v
 void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) {
   // Most reads are of bytes just written, and copying those takes less than waking a thread.
   std::optional<Buffer> bytes = being_removed(path) ? std::optional(Buffer()) : std::nullopt;
-  if (!bytes && size <= kMaxInlineReadBytes) bytes = folder_.read_cached(path, offset, size);
+  if (!bytes && size <= kMaxInlineReadBytes && !loop_.would_share(size))
+    bytes = folder_.read_cached(path, offset, size);
   if (bytes) return loop_.post(life_.guard([done = std::move(done), bytes = std::move(*bytes)] { done(bytes); }));
   readers_.submit([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
 }

@@ -27,13 +27,15 @@ Crew::Crew(Loop& loop)
       own_cpu_(cpu_of_this_thread()),
       threads_(loop, "crew", std::min<std::size_t>(kMostThreads, usable_cores())) {}
 
+bool Crew::is_needed_at(double cores, bool was_needed) { return cores >= (was_needed ? kNeededDownTo : kNeededFrom); }
+
 bool Crew::is_needed() {
   const Duration elapsed = loop_.now() - weighed_at_;
   if (elapsed < kWindow) return is_needed_;
   weighed_at_ += elapsed;
   const Duration before = std::exchange(own_cpu_, cpu_of_this_thread());
   const double cores = to_seconds(own_cpu_ - before + std::exchange(lent_cpu_, {})) / to_seconds(elapsed);
-  return is_needed_ = usable_cores() > 1 && cores >= (is_needed_ ? kNeededDownTo : kNeededFrom);
+  return is_needed_ = usable_cores() > 1 && is_needed_at(cores, is_needed_);
 }
 
 void Crew::run(Task work, Task done) {

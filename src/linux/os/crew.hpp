@@ -11,6 +11,8 @@ class Crew {
  public:
   explicit Crew(Loop& loop);
 
+  // With that many cores in use by the loop and its crew together.
+  static bool is_needed_at(double cores, bool was_needed);
   bool is_needed();
   void run(Task work, Task done);
 
