@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -66,6 +67,8 @@ std::unique_ptr<Mapping> map_or_null(Fd fd) {
 }
 
 std::unique_ptr<Mapping> make_region() {
+  rlimit largest_file{};  // To pass it would raise a signal.
+  if (getrlimit(RLIMIT_FSIZE, &largest_file) < 0 || largest_file.rlim_cur < sizeof(Region)) return nullptr;
   Fd fd(memfd_create(kName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!fd || ftruncate(fd.get(), sizeof(Region)) < 0 || fcntl(fd.get(), F_ADD_SEALS, kSeals) < 0) return nullptr;
   return map_or_null(std::move(fd));
