@@ -66,6 +66,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--format", choices=("vdif", "spead"), default="vdif")
     parser.add_argument("--gbit", type=float, default=2, help="of samples on the wire")
+    parser.add_argument("--packet", type=int, choices=(1024, 2048, 4096, 8192), default=FRAME, help="bytes of samples, for VDIF")
+    parser.add_argument("--evenly", action="store_true", help="space the packets as a digitiser does, and not in bursts")
     parser.add_argument("--seconds", type=int, default=12)
     parser.add_argument("--receivers", type=int, default=1)
     parser.add_argument("--fault", choices=("none", "head", "pause", "gaps", "receiver"), default="none",
@@ -74,8 +76,9 @@ def main():
     options = parser.parse_args()
     vdif = options.format == "vdif"
     rate = round(options.gbit * 1e9 / (8 if vdif else 10) / FRAME / 128 + 0.5) * 128
+    odd = options.packet % FRAME * vdif  # `digitise` sends the largest packets that divide a second.
     stream = ["--format", options.format, "--interface", "lo", "--start", "2027-01-01T00:00:00",
-              "--sample-rate", rate * FRAME // (2 if vdif else 1)]
+              "--sample-rate", (rate * FRAME + odd) // (2 if vdif else 1)]
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "graph.toml").write_text(GRAPH)
         run = Run(Path(folder, "graph.toml"), Path(folder, "cluster"))
@@ -87,7 +90,7 @@ def main():
         samples = subprocess.Popen([sys.executable, "-c", SAMPLES, str(rate * options.seconds // 128)], stdout=subprocess.PIPE)
         began = time.monotonic()
         sender = subprocess.Popen([PROGRAM, "digitise", "--frame", str(FRAME), *map(str, stream),
-                                   "--to", GROUP], stdin=samples.stdout)
+                                   "--to", GROUP, *["--evenly"] * options.evenly], stdin=samples.stdout)
         time.sleep(2)
         inject(options.fault, run, receivers)
         sender.wait()

@@ -5,11 +5,14 @@
 #include <array>
 #include <bit>
 #include <chrono>
+#include <cstring>
 
 namespace tidelock::radio {
 namespace {
 
-std::int64_t start_of_epoch(std::uint32_t epoch) {
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::int64_t start_of_epoch(std::uint32_t epoch) {
   using namespace std::chrono;
   const sys_days day = year(2000 + static_cast<int>(epoch / 2)) / (epoch % 2 == 0 ? January : July) / 1;
   return sys_seconds(day).time_since_epoch().count();
@@ -17,8 +20,9 @@ std::int64_t start_of_epoch(std::uint32_t epoch) {
 
 // Every leap second since 2000 came just before one of these epochs.
 std::int64_t leap_seconds_before(std::int64_t unix_time) {
-  constexpr std::array<std::uint32_t, 5> kEpochs = {12, 18, 25, 31, 34};
-  return std::ranges::count_if(kEpochs, [&](std::uint32_t epoch) { return start_of_epoch(epoch) <= unix_time; });
+  constexpr std::array kStarts = {start_of_epoch(12), start_of_epoch(18), start_of_epoch(25), start_of_epoch(31),
+                                  start_of_epoch(34)};
+  return std::ranges::count_if(kStarts, [&](std::int64_t start) { return start <= unix_time; });
 }
 
 }  // namespace
@@ -37,7 +41,7 @@ VdifHeader VdifHeader::parse(ByteView bytes) {
   TL_ASSERT(bytes.size() >= kLegacyBytes);
   const auto field = [&](std::size_t word, int low, int count) {
     std::uint32_t value = 0;
-    for (std::size_t i = 0; i < 4; ++i) value |= std::to_integer<std::uint32_t>(bytes[4 * word + i]) << (8 * i);
+    std::memcpy(&value, &bytes[4 * word], sizeof value);
     return value >> low & ((1U << count) - 1);
   };
   return {.format = {.header_bytes = field(0, 30, 1) != 0 ? 16U : 32U,
