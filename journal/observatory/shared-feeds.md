@@ -50,4 +50,12 @@ So a file is begun again, with shorter frames, when a gap does not fit. The size
 
 An archive begins at round 0 or at a checkpoint, so that of a guest which began later lacks its first stretch. Two versions of a guest are not both kept after a split recovery, as those of its host are.
 A head takes a guest's reading for its own graph's, as it does a client's. So a host whose graph is behind its guest may have to read its feed back from the shards.
-The simulator's planted bugs for guests have yet to be seen to be caught, and it does not give a host two histories.
+The simulator does not give a host two histories. It catches all six bugs that are planted for guests, each within the first 60 seeds.
+
+## An output whose machines vanish with an input node
+
+They may only be cut off, and go on reading the feed and saving. An ordinary run seals its feed, which they cannot follow, and so gets a ceiling on what they saved. A guest may not stop its host, so its output counted as catching up until they returned, and the simulator excused that.
+A successor ends an epoch just as well, and does not pause. So the host's feed now gets one, and the excuse is gone.
+
+The strict check passed 300 seeds without that fix too. On six machines the vanished ones always hold some of the feed, so it gets a new epoch anyway, after the node has moved. Our first test passed for the same reason.
+`AnOutputCatchesUpThoughItsMachinesVanishWithTheInputNode` has 22 machines, and fails without the fix.

@@ -189,13 +189,8 @@ class Trial {
       for (const MachineId id : std::span(seen.logs[output].machines).first(2))
         outages_.send_away(*away.emplace_back(&cluster_.machine(seen.machines[id].machine.name)));
       keeps_up();
-      const auto may_read_on = [&](const LogSpec& feed) {
-        return outages_.is_gone(seen.machines[seen.nodes[feed.node].machine].machine.name);
-      };
-      if (std::ranges::none_of(visit.graph.feeds, may_read_on)) {
-        await("an output never catches up",
-              [&] { return !cluster_.map().runs.at(visit.run).logs[output].catching_up(); });
-      }
+      await("an output never catches up",
+            [&] { return !cluster_.map().runs.at(visit.run).logs[output].catching_up(); });
       for (SimMachine* machine : away) outages_.bring_back(*machine);
       ++tally_["guests that outlasted two machines"];
     }

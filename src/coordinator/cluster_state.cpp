@@ -1,6 +1,7 @@
 #include "coordinator/cluster_state.hpp"
 
 #include <fmt/format.h>
+#include "coordinator/logs/catch_up.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/status/describe.hpp"
 
@@ -75,6 +76,12 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   const auto in_force = [&](RunId run) {
     return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr;
   };
+  for (const auto& [run, other] : map.runs) {
+    const OpenRun* guest = other.options.guest && other.options.guest->host == plan.run ? find(run) : nullptr;
+    if (guest == nullptr || guest->steering() == nullptr) continue;
+    for (const LogId feed : feeds_read_out_of_sight(other, guest->steering()->graph(), plan, map))
+      ties.stale_feeds.insert(feed);
+  }
   if (const std::optional<Guest>& guest = plan.options.guest) {
     ties.host = in_force(guest->host);
     for (const auto& [run, other] : map.runs) {

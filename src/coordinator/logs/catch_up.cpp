@@ -53,19 +53,35 @@ Round rounds_out_of_sight(const Plan& plan, const Graph& graph, LogId log, const
   return resting_rounds(graph, stops)[graph.log(log).node];
 }
 
-// An input node's former machine may still be reading the feed for that tail, but knows of no later epoch.
-void cut_off_from_input(Plan& plan, const Graph& graph, const Abandoned& tail) {
+constexpr Sequence kNoneSaves = std::numeric_limits<Sequence>::max();
+
+// When the oldest abandoned tail that may still save was opened.
+Sequence still_saving_since(const Plan& plan, const ClusterRecord& cluster) {
+  Sequence since = kNoneSaves;
+  for (const LogLayout& log : plan.logs) {
+    for (const Abandoned& tail : log.abandoned) {
+      if (may_still_save(plan, cluster, tail)) since = std::min(since, tail.opened_in);
+    }
+  }
+  return since;
+}
+
+// An input node's former machine may still be reading the feed for such a tail, but knows of no later epoch.
+bool may_be_read(const Plan& plan, NodeId node, const Tail& input, Sequence saving_since) {
+  return has_moved_since(plan, node, std::max(saving_since, input.opened.in.sequence));
+}
+
+void cut_off_from_input(Plan& plan, const Graph& graph, Sequence saving_since) {
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     Tail& input = plan.logs[feed].tail;
-    if (input.state == TailState::open &&
-        has_moved_since(plan, graph.log(feed).node, std::max(tail.opened_in, input.opened.in.sequence)))
+    if (input.state == TailState::open && may_be_read(plan, graph.log(feed).node, input, saving_since))
       input.state = TailState::sealing;
   }
 }
 
-// By node. A guest may not seal its host's feeds, so it does without those that such a machine may still be reading.
+// By node. A guest may not seal its host's feeds, so it does without one until that has had a successor.
 std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, const RunReports& reports,
-                                       const Plan* host, Sequence still_saving_since) {
+                                       const Plan* host, Sequence saving_since) {
   std::vector<Round> ends;
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const LogLayout& log = plan.logs[feed];
@@ -76,8 +92,7 @@ std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, con
     const std::optional<LogId> theirs = log.borrowed && host != nullptr ? host->find_same_log(log) : std::nullopt;
     if (!theirs) continue;
     const Tail& tail = host->logs[*theirs].tail;
-    const bool may_be_read = has_moved_since(plan, node, std::max(still_saving_since, tail.opened.in.sequence));
-    if (tail.is_final() || (reports.current(tail.head()) != nullptr && !may_be_read))
+    if (tail.is_final() || (reports.current(tail.head()) != nullptr && !may_be_read(plan, node, tail, saving_since)))
       ends.back() = std::min(ends.back(), ceiling_of_feed(*host, *theirs, reports.of_run(host->run)));
   }
   return rounds_from_input(graph, ends);
@@ -213,6 +228,17 @@ void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& p
     layout.owe(copied->epoch, tail.ensemble, copied->rounds.end);
 }
 
+std::vector<LogId> feeds_read_out_of_sight(const Plan& guest, const Graph& graph, const Plan& host,
+                                           const ClusterRecord& cluster) {
+  std::vector<LogId> feeds;
+  const Sequence since = still_saving_since(guest, cluster);
+  for (LogId feed = 0; since != kNoneSaves && graph.is_feed(feed); ++feed) {
+    const std::optional<LogId> theirs = guest.logs[feed].borrowed ? host.find_same_log(guest.logs[feed]) : std::nullopt;
+    if (theirs && may_be_read(guest, graph.log(feed).node, host.logs[*theirs].tail, since)) feeds.push_back(*theirs);
+  }
+  return feeds;
+}
+
 bool is_fed(const Graph& graph, LogId log) {
   std::vector<Round> stops(graph.nodes.size(), kForever);
   for (LogId feed = 0; graph.is_feed(feed); ++feed) stops[graph.log(feed).node] = 0;
@@ -269,15 +295,9 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
                      std::optional<Duration> schedule_age, const Plan* host) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
-  Sequence still_saving_since = std::numeric_limits<Sequence>::max();
-  for (const LogLayout& log : plan.logs) {
-    for (const Abandoned& tail : log.abandoned) {
-      if (!may_still_save(plan, reports.cluster(), tail)) continue;
-      cut_off_from_input(plan, graph, tail);
-      still_saving_since = std::min(still_saving_since, tail.opened_in);
-    }
-  }
-  const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports, host, still_saving_since);
+  const Sequence saving_since = still_saving_since(plan, reports.cluster());
+  cut_off_from_input(plan, graph, saving_since);
+  const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports, host, saving_since);
   // Two disks that have not been heard may know of a submission that asked for more.
   const Round from_orders = !reports.may_hide_epochs() && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
   // Their plans have then brought whatever tails they knew of.

@@ -20,6 +20,10 @@ bool is_fed(const Graph& graph, LogId log);
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
                      std::optional<Duration> schedule_age, const Plan* host);
 
+// The host's feeds that a guest's abandoned tail may still be reading. Only a new epoch of those gives it a ceiling.
+std::vector<LogId> feeds_read_out_of_sight(const Plan& guest, const Graph& graph, const Plan& host,
+                                           const ClusterRecord& cluster);
+
 // Whether the run's present schedule or pacing may be all that could give a tail of this output a ceiling.
 bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log);
 // Whether such an output has a tail that began under them, and has neither an end nor a ceiling yet.

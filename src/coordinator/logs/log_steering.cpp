@@ -66,6 +66,13 @@ void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   layout.tail.state == TailState::open ? watch(log, wanted) : seal(log, wanted, remedy);
 }
 
+void LogSteering::renew(LogId log) {
+  const LogLayout& layout = plan_.logs[log];
+  if (layout.tail.state == TailState::open && !layout.tail.successor && ensembles_.can_open(layout) &&
+      !reports_.calling_roll())
+    name_successor(log);
+}
+
 void LogSteering::take_back(LogId log) {
   take_back_given_up(plan_, reports_, progress_, log);
   std::optional<Segment>& returned = plan_.logs[log].returned;

@@ -25,6 +25,8 @@ class LogSteering {
   void create_all();
   // A log that is not `wanted` is sealed, and left idle.
   void steer(LogId log, bool wanted, Remedy remedy);
+  // Gives an open log a new epoch, without a pause.
+  void renew(LogId log);
   const CopiesByMachine& pressing_repairs() const { return segments_.pressing_repairs; }
 
  private:

@@ -110,6 +110,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
         (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
     logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
   }
+  for (const LogId feed : ties.stale_feeds) logs.renew(feed);
   pressing_repairs_ = logs.pressing_repairs();
   steer_standbys(plan, *graph_, reports);
 }

@@ -22,6 +22,7 @@ struct Ties {
   RoundSet held;              // Its rounds that pins and re-runs need.
   bool closes_feeds = false;  // A disk has come back with more of them.
   bool may_trim = true;
+  std::set<LogId> stale_feeds;  // A guest's former machine may be reading their present epochs.
   // For a re-run, once its lenders are being steered.
   const Plan* feeds = nullptr;
   const StretchKeeper* stretches = nullptr;
