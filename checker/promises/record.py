@@ -33,6 +33,7 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "failed": ([3, 5, 6], 1, "log_for_a_failed_run", "log_for_a_failed_run"),
     "confined": ([6], 1, "lose_one_cell", "lose_one_cell"),
     "torrent": ([3, 6], 1, "torrent", "torrent"),
+    "deep": ([5, 6], 1, "kill_storm kill_storm flurry flurry storm lasting lose_in_a_storm frozen_node calm_audit stop_and_resume", "kill_storm flurry"),
     "strangers": ([3, 5], 1, "another_station", "another_station"),
 }
 APART = ("recording", "failed", "confined", "torrent")  # Their episodes bring runs of their own, so the main one is small.
@@ -60,6 +61,9 @@ def begin(profile, world, lab, rng, machines):
     world.crowded = profile == "crowded"  # With one core each, its agents make their nodes take turns.
     graph = small_graph(rng, "main", 4096, 5000) if profile == "flood" else large_graph(rng, "main", size, rate, "abcdf" if profile == "sources" else "ab", 36 * world.crowded)
     if profile in ("addresses", "cramped", *APART): graph = small_graph(rng, "main", 1024 if profile == "addresses" else 64, 1000)
+    if profile == "deep":  # A cut then takes seconds to cross the graph, so cells start from cuts that others have yet to reach.
+        graph = large_graph(rng, "main", size, rate, "ab", 6)
+        for link in graph["link"]: link |= {"delay": (delay := rng.choice([link["delay"], 30 * link["delay"], 30 * link["delay"]])), "bound": 2 * delay}
     main = Run(lab, "main", graph)
     if profile == "sources": add_sources(world, main)
     world.boot(machines)
