@@ -31,6 +31,8 @@ void Trunk::add(const Crossing& crossing) {
   ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), most_held, crossing.first});
   Ring& ring = ends_.back().ring;
   crossing.outbound() ? ring.wake_reader_at(0) : ring.wake_writer_at(0);  // An earlier trunk may have been gathering.
+  // The last beacon of a cell that was replaced would never age, and would hold every clock to that cell's speed.
+  crossing.outbound() ? ring.publish_read(ring.read()) : ring.publish_written(ring.written());
   if (crossing.outbound()) round_bytes_ += crossing.ring.frame_bytes;
   gathers_ |= most_held > 1;
 }
