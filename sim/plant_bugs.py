@@ -45,8 +45,8 @@ BUGS = {
     "never restore the last shard": (
         "coordinator/facts/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
-        "coordinator/logs/ensembles.cpp", "ensemble{.code = code_for(log, has_roomy_enough(log)",
-        "ensemble{.code = code_for(LogLayout{}, has_roomy_enough(log)"),
+        "coordinator/logs/ensembles.cpp", "ensemble{.code = code_for(log, seats_for(log)",
+        "ensemble{.code = code_for(LogLayout{}, seats_for(log)"),
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (

@@ -50,7 +50,7 @@ function showMachines({machines, coordinator, held_back_by: by}) {
   byId("machines").replaceChildren(...machines.map(({name, up, drained, straggler, address, free_bytes}) => {
     const about = `${name} at ${address}, ${count(free_bytes / 1e9)} GB free${name === coordinator ? ", coordinates" : ""}`;
     if (drained) return make("span", `${name} drained`, "note", about);
-    if (straggler) return make("span", `${name} ${up ? `at ${straggler.percent_kept}%` : "set aside"}: ${straggler.symptom}`, "warn", about);
+    if (straggler) return make("span", `${name} ${!up ? "set aside" : straggler.percent_kept < 100 ? `at ${straggler.percent_kept}%` : "out of logs"}: ${straggler.symptom}`, "warn", about);
     if (up && by?.kind === "machine" && by.name === name) return make("span", name, "warn", about);
     return make("span", up ? name : `${name} down`, up ? "good" : "failure", about);
   }));

@@ -161,6 +161,7 @@ void check_plan(const Plan& plan) {
   };
   well_formed(known(plan.placement) && known(plan.home), "a plan that puts a node on no machine");
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
+  well_formed(plan.displaced.empty() || *plan.displaced.rbegin() < plan.home.size(), "a plan that displaces no node");
   for (const auto* places : {&plan.standbys, &plan.reserves}) {
     for (const auto& [feed, machine] : *places)
       well_formed(feed < plan.logs.size() && machine < plan.machines.size(), "a plan with a standby on no machine");

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "clock/settings.hpp"
@@ -142,12 +143,13 @@ struct Plan : Directory {
   std::map<NodeId, Sequence> moved_in;        // Of the plan that last gave it another machine, if any has.
   std::vector<Generation> cells;              // By machine; see cell_of().
   std::vector<Round> passed;                  // By part: no later than `cuts`, and the new cells' readers are past it.
+  std::set<NodeId> displaced;                 // A fault sent them from home, and they return only if that gains.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes, patience_ms, moved_in, cells, passed)
+            source_notes, patience_ms, moved_in, cells, passed, displaced)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

@@ -15,6 +15,8 @@ std::string Straggler::describe() const {
                                 "it fell behind in storing its share of the logs",
                                 "its nodes took much longer over their rounds than they used to"};
   const char* reason = kReasons.at(static_cast<std::size_t>(symptom));
+  if (loses_only_logs())
+    return fmt::format("is left out of {} logs, as {}", loses_heads ? "all" : "other machines'", reason);
   return percent_kept == 0 ? fmt::format("is set aside, as {}", reason)
                            : fmt::format("keeps {}% of its work, as {}", percent_kept, reason);
 }

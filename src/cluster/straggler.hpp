@@ -20,12 +20,15 @@ struct Straggler {
   std::uint8_t percent_kept = 0;  // Of its share of nodes. With none it is set aside, and counts as down.
   std::uint8_t offences = 1;
   std::uint32_t unix_s = 0;  // When it was found.
-  TL_FIELDS(incarnation, symptom, percent_kept, offences, unix_s)
+  bool loses_heads = false;  // With a slow disk: even the logs that it leads were too much for it.
+  TL_FIELDS(incarnation, symptom, percent_kept, offences, unix_s, loses_heads)
   bool operator==(const Straggler&) const = default;
   void check() const {
-    well_formed(symptom <= Symptom::cores && percent_kept < 100 && offences > 0, "an absurd straggler");
+    well_formed(symptom <= Symptom::cores && percent_kept <= 100 && offences > 0, "an absurd straggler");
   }
 
+  // It keeps every node, and the logs go on without its disk.
+  bool loses_only_logs() const { return percent_kept == 100; }
   const char* symptom_name() const;
   // What was done and why, to follow the machine's name.
   std::string describe() const;

@@ -24,6 +24,15 @@ class RunReports {
   }
   bool calling_roll() const { return detector_.calling_roll(); }
   bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
+  // A machine with a slow disk follows no log, and if that is not enough, it leads none either.
+  bool is_too_slow_to_follow(MachineId id) const {
+    return cluster_.stragglers.contains(id) && cluster_.stragglers.at(id).loses_only_logs();
+  }
+  bool is_too_slow_to_lead(MachineId id) const {
+    return is_too_slow_to_follow(id) && cluster_.stragglers.at(id).loses_heads;
+  }
+  bool is_late(MachineId id) const { return detector_.is_late(id); }
+  bool is_doubted(MachineId id) const { return detector_.is_doubted(id); }
   bool can_write(MachineId id) const;  // It is up, and its disk has room and answers.
   std::optional<std::uint64_t> free_bytes(MachineId id) const {
     return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;

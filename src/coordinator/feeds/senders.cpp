@@ -48,7 +48,7 @@ Senders::Inputs Senders::inputs(const Plan& plan, const RunReports& reports,
 
   std::map<HostId, std::vector<MachineId>> sound;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (reports.takes_work(id) && reports.percent_kept(id) == 100 && !reports.short_of_disk(id))
+    if (reports.takes_work(id) && !reports.is_doubted(id) && !reports.short_of_disk(id))
       sound[plan.machines[id].host].push_back(id);
   }
   const std::size_t fair_share = (feeds + reports.workers() - 1) / reports.workers();
@@ -69,7 +69,12 @@ bool Senders::is_time_to_draw(const Plan& plan, const RunReports& reports) {
   const Time now = loop_.now();
   const bool all_have_one = listen(plan, reports);
   Inputs moves = inputs(plan, reports, plan.placement);
-  std::erase_if(moves, [&](const auto& input) { return input.second == plan.placement[input.first]; });
+  // One that a fault has sent away goes home as any node does, if that gains something.
+  std::erase_if(moves, [&](const auto& input) {
+    const auto [node, machine] = input;
+    return machine == plan.placement[node] ||
+           (plan.displaced.contains(node) && plan.machines[machine].host == plan.machines[plan.home[node]].host);
+  });
   if (std::exchange(moves_, moves) != moves) moves_since_ = now;
   const auto is_settled = [&](const auto& input) { return reports.settled(input.second); };
   if (moves.empty() || !std::ranges::all_of(moves, is_settled) || plan.halted || !reports.all_in()) return false;

@@ -15,7 +15,8 @@ class Receivers {
     return source != nullptr ? *source : kNone;
   }
   bool is_sound(MachineId id) const {
-    return id != kNoMachine && reports_.takes_work(id) && !reports_.short_of_disk(id);
+    return id != kNoMachine && reports_.takes_work(id) && !reports_.short_of_disk(id) &&
+           !reports_.is_too_slow_to_lead(id);
   }
   // One that says nothing is trusted, unless the same command at the head shows that it has only not got that far.
   bool is_warm(MachineId id) const {

@@ -226,7 +226,7 @@ Duration FailureDetector::tolerance() const {
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if its watchers miss it. If they are several, that is so even if its reports do get through.
 void FailureDetector::hear_witnesses() {
-  const auto is_late = [&](MachineId id) {
+  const auto is_overdue = [&](MachineId id) {
     return loop_.now() - by_id_[id]->heard_at > std::max(lateness_limit(), by_id_[id]->hidden);
   };
   const auto hidden = [&](MachineId id) { return id < by_id_.size() && is_alive(id) ? by_id_[id]->hidden : 0ms; };
@@ -236,7 +236,7 @@ void FailureDetector::hear_witnesses() {
   std::size_t late = 0;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id)) continue;
-    late += is_late(id) ? 1 : 0;
+    late += is_overdue(id) ? 1 : 0;
     for (const auto& [run, share] : by_id_[id]->report.runs) {
       const auto misses = [&](const TrunkLag& trunk) {
         return trunk.silent && trunk.round_trip_us * 1us > std::max(tolerance(), hidden(trunk.peer));
@@ -244,7 +244,7 @@ void FailureDetector::hear_witnesses() {
       const auto is_deaf_to = [&](const TrunkLag& trunk) {
         return trunk.silent && trunk.round_trip_us * 1us > std::max(tolerance(), hidden(id));
       };
-      if (is_late(id)) continue;
+      if (is_overdue(id)) continue;
       std::vector<TrunkLag> watched;
       std::ranges::copy_if(share.trunks, std::back_inserter(watched), &TrunkLag::watched);
       if (std::ssize(watched) >= kWitnessesAgainstReports && std::ranges::all_of(watched, is_deaf_to))
@@ -265,7 +265,7 @@ void FailureDetector::hear_witnesses() {
   if (2 * late >= alive_) return;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
-    if (is_late(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});
+    if (is_overdue(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});
   }
 }
 
@@ -387,6 +387,10 @@ const Report* FailureDetector::last_words(const std::string& name) const {
 
 bool FailureDetector::short_of_disk(MachineId id) const {
   return by_id_[id] != nullptr && by_id_[id]->full_at && loop_.now() - *by_id_[id]->full_at < kFullDiskMemory;
+}
+
+bool FailureDetector::is_late(MachineId id) const {
+  return is_alive(id) && loop_.now() - by_id_[id]->heard_at > lateness_limit();
 }
 
 bool FailureDetector::is_calm() const { return loop_.now() - calm_since_ >= kCalmTime; }

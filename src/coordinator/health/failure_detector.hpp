@@ -72,6 +72,9 @@ class FailureDetector {
   const HungDisks& hung_disks() const { return hung_disks_; }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
+  bool is_late(MachineId id) const;  // Its last report may no longer be true.
+  // It has lately been a straggler under load, and nothing shows that it has been mended.
+  bool is_doubted(MachineId id) const { return stragglers_.is_doubted(id); }
   bool settled(MachineId id) const;  // Up for long enough to be given its old work back.
   // Whether this coordinator has had etcd without a break for so long that it may start what it could leave undone.
   bool is_calm() const;

@@ -47,7 +47,7 @@ void Partitions::gather(const ClusterRecord& cluster, const std::vector<const Re
       const Partition partition = std::minmax(id, peer);
       since_[partition] = before.contains(partition) ? before.at(partition) : now;
       // Its peers have stopped watching it, and so do not complain too.
-      if (cluster.stragglers.contains(id) || (!cluster.machines[id].up && !reports[id]->hears_coordinator)) continue;
+      if (cluster.percent_kept(id) < 100 || (!cluster.machines[id].up && !reports[id]->hears_coordinator)) continue;
       if (now - since_[partition] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
     }
   }

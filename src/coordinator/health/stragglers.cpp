@@ -10,6 +10,8 @@ constexpr Duration kRestAfterSilentNetwork = 4s;
 constexpr Duration kRest = 30s;  // The other symptoms show only under load, so each try may cost a rewind.
 constexpr int kMostDoublings = 6;
 constexpr Duration kOffenceMemory = 1h;
+constexpr Duration kDoubtAfterRest = 600s;
+constexpr std::size_t kMachinesPerSlowDisk = 16;
 constexpr Duration kTimeToTell = 1s;  // Whether a smaller share is enough.
 constexpr int kRoomyDisksNeeded = 3;  // Two to save on, and the one that may be set aside next.
 constexpr Duration kLongestFailover = 2s;
@@ -61,6 +63,11 @@ void Stragglers::note_dead(MachineId id) {
   if (is_silenced(id)) records_.at(id).sentence.reset();
 }
 
+bool Stragglers::is_doubted(MachineId id) const {
+  const auto record = records_.find(id);
+  return record != records_.end() && loop_.now() < record->second.doubted_until;
+}
+
 bool Stragglers::hold_logs_up(const ClusterMap& map, const std::vector<const Report*>& reports) const {
   if (count(map, reports).aside == 0) return false;
   const Racks racks = racks_of(map);
@@ -92,21 +99,22 @@ bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Repor
 }
 
 Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const {
-  std::size_t workers = 0;
-  std::size_t aside = 0;
+  Count count;
   for (MachineId id = 0; id < reports.size(); ++id) {
     if (reports[id] == nullptr || reports[id]->machine.cores == 0 || cluster.standing(id) != Standing::in_service)
       continue;
-    ++workers;
+    ++count.workers;
     const auto record = records_.find(id);
-    aside += record != records_.end() && record->second.is_set_aside() ? 1 : 0;
+    if (record == records_.end() || !record->second.sentence) continue;
+    count.aside += record->second.is_set_aside() ? 1 : 0;
+    count.slow_disks += record->second.sentence->loses_only_logs() ? 1 : 0;
   }
-  return {workers, aside};
+  return count;
 }
 
 // Input survives two losses where it is coded, and otherwise one. A large cluster has mended those before the next.
 std::size_t Stragglers::room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const {
-  const auto [workers, aside] = count(map, reports);
+  const auto [workers, aside, slow_disks] = count(map, reports);
   const std::size_t most = workers <= least_to_leave(map)            ? 0
                            : Code::choose(true, workers).is_mirror() ? 1
                                                                      : 2 + workers / kMachinesPerStraggler;
@@ -122,13 +130,37 @@ bool Stragglers::make_room(Time now) {
   return true;
 }
 
+void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const std::vector<const Report*>& reports) {
+  const Time now = loop_.now();
+  auto [id, symptom, percent_kept] = accusation;
+  Record& record = records_[id];
+  if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell)) return;
+  if (record.sentence && record.sentence->loses_only_logs() && symptom == Symptom::disk)
+    return void(record.sentence->loses_heads = true);
+  if (record.sentence) percent_kept = 0;  // Even what it was left with was too much.
+  if (percent_kept == 100) {
+    const auto [workers, aside, slow_disks] = count(map, reports);
+    if (workers <= aside + slow_disks + least_to_leave(map) || slow_disks >= 2 + workers / kMachinesPerSlowDisk) return;
+  } else if (room_to_set_aside(map, reports) == 0 && !make_room(now)) {
+    return;
+  }
+  record.offences = static_cast<std::uint8_t>(std::min(record.offences + 1, 1 + kMostDoublings));
+  const auto unix_s = static_cast<std::uint32_t>(loop_.unix_time() / 1s);
+  record.sentence = {reports[id]->machine.incarnation, symptom, percent_kept, record.offences, unix_s};
+  record.rests_since = now;
+  record.stood_still = false;
+}
+
 void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports, bool calling_roll) {
   const Time now = loop_.now();
   // Until all have called, the cluster seems smaller than it is.
   const bool needed = (are_needed(map, reports) && !calling_roll) || map.phase != Phase::normal;
   for (auto& [id, record] : records_) {
-    if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
+    if (record.sentence && !is_silenced(id))
+      std::tie(record.doubted, record.doubted_until) = std::pair(record.sentence->incarnation, now + kDoubtAfterRest);
+    if (!is_gone && reports[id]->machine.incarnation != record.doubted) record.doubted_until = {};
+    if (!record.sentence) continue;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
     record.stood_still |= !is_gone && reports[id]->stall_ms >= kLongStallMs;
     const bool has_rested =
@@ -140,17 +172,10 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     return !entry.second.sentence && now - entry.second.rests_since > kOffenceMemory;
   });
 
-  for (auto [id, symptom, percent_kept] : std::exchange(accusations_, {})) {
-    if (needed || id >= reports.size() || reports[id] == nullptr || (fed_at_ < now && symptom != Symptom::silence))
-      continue;
-    Record& record = records_[id];
-    if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell))
-      continue;
-    if (record.sentence) percent_kept = 0;  // Even its share was too much.
-    if (room_to_set_aside(map, reports) == 0 && !make_room(now)) continue;
-    const auto offences = static_cast<std::uint8_t>(std::min(record.offences + 1, 1 + kMostDoublings));
-    const auto unix_s = static_cast<std::uint32_t>(loop_.unix_time() / 1s);
-    record = {Straggler{reports[id]->machine.incarnation, symptom, percent_kept, offences, unix_s}, now, offences};
+  for (const Accusation& accusation : std::exchange(accusations_, {})) {
+    const bool is_heard = accusation.machine < reports.size() && reports[accusation.machine] != nullptr;
+    if (!needed && is_heard && (fed_at_ == now || accusation.symptom == Symptom::silence))
+      sentence(accusation, map, reports);
   }
 
   map.stragglers.clear();

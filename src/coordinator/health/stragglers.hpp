@@ -1,5 +1,8 @@
 // Takes work away from the machines that hold the others back, and gives it back after a rest that doubles each time.
 //
+// It takes no more than the fault calls for. A slow disk loses the logs that it follows, then those that it leads, and
+// never a node. Slow cores lose a share of their nodes. Anything else is set aside.
+//
 // One that is set aside counts as down, so the usual failover routes round it. That gives up some redundancy for speed,
 // so only a few are set aside at once, and all are taken back if the cluster cannot go on without them, or if
 // it turns out that all are starved.
@@ -17,7 +20,7 @@ namespace tidelock {
 struct Accusation {
   MachineId machine = 0;
   Symptom symptom = Symptom::silence;
-  std::uint8_t percent_kept = 0;
+  std::uint8_t percent_kept = 0;  // Of its nodes: all, if it is only its disk.
 };
 
 class Stragglers {
@@ -30,6 +33,7 @@ class Stragglers {
   void note_late(MachineId id);
   // One that stays silent is simply down.
   void note_dead(MachineId id);
+  bool is_doubted(MachineId id) const;
 
   // Changes the map's stragglers. `reports` are by machine, and null for those that are down for other reasons.
   void update(ClusterMap& map, const std::vector<const Report*>& reports, bool calling_roll);
@@ -40,19 +44,23 @@ class Stragglers {
     Time rests_since{};
     std::uint8_t offences = 0;
     bool stood_still = false;  // Its agent has said so, since the sentence.
+    Time doubted_until{};
+    Incarnation doubted = 0;
 
     bool is_set_aside() const { return sentence && sentence->percent_kept == 0; }
     Duration rest() const;
   };
 
   struct Count {
-    std::size_t workers = 0;  // Up and in service,
-    std::size_t aside = 0;    // and of those, set aside.
+    std::size_t workers = 0;     // Up and in service,
+    std::size_t aside = 0;       // and of those, set aside,
+    std::size_t slow_disks = 0;  // or left out of logs.
   };
 
   Count count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
   bool is_silenced(MachineId id) const;
   bool make_room(Time now);
+  void sentence(Accusation accusation, const ClusterMap& map, const std::vector<const Report*>& reports);
   bool hold_logs_up(const ClusterMap& map, const std::vector<const Report*>& reports) const;
   bool are_needed(const ClusterMap& map, const std::vector<const Report*>& reports);
   std::size_t room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const;

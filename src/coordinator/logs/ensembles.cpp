@@ -3,6 +3,8 @@
 namespace tidelock {
 namespace {
 
+constexpr double kDoubtedShare = 0.5;  // So work goes to a machine that is known to be better, if there is one.
+
 // A log that is being created has no members yet.
 std::span<const Member> all_but_head(const Ensemble& ensemble) {
   return std::span(ensemble.members).subspan(ensemble.members.empty() ? 0 : 1);
@@ -16,8 +18,10 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
-    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
-                        reports.percent_kept(id) / 100.0, machine.rack, is_in_service(reports.cluster(), id)});
+    const int percent = reports.percent_kept(id);
+    const double share = percent == 100 && reports.is_doubted(id) ? kDoubtedShare : percent / 100.0;
+    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth, share,
+                        machine.rack, is_in_service(reports.cluster(), id)});
   }
   return machines;
 }
@@ -35,7 +39,12 @@ Ensembles::Ensembles(const Plan& plan, const Graph& graph, const RunReports& rep
       reports_(reports),
       in_service_(reports.in_service()),
       roomy_(reports.racks(), [&](MachineId id) { return has_room(id); }),
+      quick_(reports.racks(), [&](MachineId id) { return has_room(id) && !reports.is_too_slow_to_follow(id); }),
       settled_(reports.racks(), [&](MachineId id) { return has_room(id) && reports.settled(id); }) {}
+
+const Seats& Ensembles::seats_for(const LogLayout& log) const {
+  return has_quick_enough(log) ? quick_ : has_roomy_enough(log) ? roomy_ : reports_.seats();
+}
 
 bool Ensembles::is_too_weak(const LogLayout& log) const {
   return log.tail.ensemble.code.losses() + 1 < least_machines(log) || is_crowded(log.tail.ensemble, reports_.racks());
@@ -52,31 +61,50 @@ Account& Ensembles::account() {
   return *account_;
 }
 
-Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_needed) {
+Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_needed, MachineId laggard) {
   for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
-  Ensemble ensemble{.code = code_for(log, has_roomy_enough(log) ? roomy_ : reports_.seats())};
+  Ensemble ensemble{.code = code_for(log, seats_for(log))};
   std::vector<MachineId> wished = log.tail.ensemble.machines();
   wished.insert(wished.begin(), beside);
-  const auto fits = [&](MachineId id) { return is_fit(log, id) || (is_needed && id == beside); };
+  if (laggard != kNoMachine) {
+    const Seats others(reports_.racks(), [&](MachineId id) { return id != laggard && may_follow(log, id); });
+    if (others.width(log.is_feed, in_service_) < ensemble.code.n) laggard = kNoMachine;
+  }
+  const auto fits = [&](MachineId id) {
+    return id == beside ? is_needed || may_lead(log, id) : id != laggard && may_follow(log, id);
+  };
   for (const MachineId id : account().add_ensemble(log.frame_bytes, ensemble.code, wished, fits))
     ensemble.members.push_back(plan_.member(id));
   return ensemble;
 }
 
-bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_needed) const {
+// A quorum is left, and has lately committed something. Otherwise a successor gains nothing, and might never take over.
+bool Ensembles::outlasts_its_followers(const LogLayout& log, const Holding* head) const {
+  const Ensemble& ensemble = log.tail.ensemble;
+  if (head == nullptr || head->committed <= std::max(head->overdue_end, log.tail.first) || !can_open(log)) return false;
+  const auto answers = [&](const Member& member) {
+    return plan_.is_present(member) && member.machine != head->laggard;
+  };
+  return answers(ensemble.head()) && std::ranges::count_if(ensemble.members, answers) >= ensemble.code.w;
+}
+
+bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_needed, const Holding* head) const {
   const Tail& tail = log.tail;
   if (is_too_weak(log) && !can_open(log) && !reports_.calling_roll()) return true;
+  const MachineId laggard = head != nullptr ? head->laggard : kNoMachine;
   const auto serves = [&](const Member& member) {
-    return plan_.is_present(member) && (!is_bad(log, member.machine) || (is_needed && member.machine == beside));
+    const MachineId id = member.machine;
+    const bool is_bad_here = is_bad(log, id) || (id == tail.head() && !may_lead(log, id) && reports_.takes_work(id));
+    return plan_.is_present(member) && id != laggard && (!is_bad_here || (is_needed && id == beside));
   };
   // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
-  const bool follows_node = tail.head() != beside && is_fit(log, beside) && reports_.is_calm();
-  // One that is being drained goes on until a successor has taken its place.
+  const bool follows_node = tail.head() != beside && may_lead(log, beside) && reports_.is_calm();
+  // One that is being drained goes on until a successor has taken its place, and one that has gone is done without.
   const auto can_go_on = [&](const Member& member) {
-    const bool is_drained =
-        plan_.is_present(member) && reports_.is_leaving(member.machine) && !reports_.short_of_disk(member.machine);
-    return serves(member) || (is_drained && member != tail.ensemble.head());
+    if (serves(member) || member == tail.ensemble.head()) return serves(member);
+    if (!plan_.is_present(member) || member.machine == laggard) return outlasts_its_followers(log, head);
+    return reports_.is_leaving(member.machine) && !reports_.short_of_disk(member.machine);
   };
   // Full disks store nothing, so no successor could take in the one machine that has room for a copy.
   const auto is_full = [&](const Member& member) { return reports_.short_of_disk(member.machine); };
@@ -90,11 +118,14 @@ bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_neede
 bool Ensembles::wants_successor(const LogLayout& log) const {
   if (!can_open(log)) return false;
   if (is_too_weak(log)) return true;
-  const auto is_leaving = [&](const Member& member) { return reports_.is_leaving(member.machine); };
-  if (std::ranges::any_of(all_but_head(log.tail.ensemble), is_leaving)) return true;  // A successor keeps the head.
+  const auto goes = [&](const Member& member) {
+    const MachineId id = member.machine;
+    return !plan_.is_present(member) || reports_.is_leaving(id) || (reports_.takes_work(id) && !may_follow(log, id));
+  };
+  if (std::ranges::any_of(all_but_head(log.tail.ensemble), goes)) return true;  // A successor keeps the head.
   const Code code = log.tail.ensemble.code;
   // A newcomer must prove itself first, unless the log would survive one more loss with it.
-  const Code best = code_for(log, roomy_);
+  const Code best = code_for(log, has_quick_enough(log) ? quick_ : roomy_);
   const bool is_safer = (code.is_mirror() && !best.is_mirror()) || best.losses() > code.losses();
   return is_safer || std::min(best.n, code_for(log, settled_).n) > code.n;
 }

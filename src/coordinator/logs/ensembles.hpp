@@ -17,11 +17,13 @@ class Ensembles {
   Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
-  // With `is_needed` the head is on that machine, even if it is leaving or short of disk.
-  Ensemble choose(const LogLayout& log, MachineId beside, bool is_needed = false);
-  // Whether the tail has to stop, because a member cannot go on or the head should move.
-  bool needs_seal(const LogLayout& log, MachineId beside, bool is_needed) const;
-  // Whether a member is being drained, or there are machines for an ensemble that is wide enough to be worth a new
+  // With `is_needed` the head is on that machine, even if it is leaving or short of disk. A `laggard` is left out if
+  // another can take its place.
+  Ensemble choose(const LogLayout& log, MachineId beside, bool is_needed = false, MachineId laggard = kNoMachine);
+  // Whether the tail has to stop, because too few members can go on or the head should move. `head` is the head's last
+  // word, if any.
+  bool needs_seal(const LogLayout& log, MachineId beside, bool is_needed, const Holding* head) const;
+  // Whether a follower has gone or should, or there are machines for an ensemble that is wide enough to be worth a new
   // epoch.
   bool wants_successor(const LogLayout& log) const;
   // The best machine for one more copy or shard beside those, of the ones that have room and are eligible; or
@@ -38,10 +40,19 @@ class Ensembles {
   bool is_bad(const LogLayout& log, MachineId id) const {
     return reports_.is_leaving(id) || (has_roomy_enough(log) && reports_.short_of_disk(id));
   }
+  bool has_quick_enough(const LogLayout& log) const { return quick_.can_open(log.is_feed, in_service_); }
+  const Seats& seats_for(const LogLayout& log) const;
   // It was opened when the cluster was smaller, or had too few racks to lose one.
   bool is_too_weak(const LogLayout& log) const;
   Code code_for(const LogLayout& log, const Seats& seats) const { return seats.code(log.is_feed, in_service_); }
   bool is_fit(const LogLayout& log, MachineId id) const { return reports_.takes_work(id) && !is_bad(log, id); }
+  bool may_lead(const LogLayout& log, MachineId id) const {
+    return is_fit(log, id) && !(reports_.is_too_slow_to_lead(id) && has_quick_enough(log));
+  }
+  bool may_follow(const LogLayout& log, MachineId id) const {
+    return is_fit(log, id) && !(reports_.is_too_slow_to_follow(id) && has_quick_enough(log));
+  }
+  bool outlasts_its_followers(const LogLayout& log, const Holding* head) const;
   // It is drawn up only in a step that has something to choose, since that takes a pass over all links.
   Account& account();
 
@@ -51,6 +62,7 @@ class Ensembles {
   std::optional<Account> account_;
   std::size_t in_service_;
   Seats roomy_;    // Machines that take work and have disk to spare,
+  Seats quick_;    // which is not slow,
   Seats settled_;  // and have been up for a while.
 };
 

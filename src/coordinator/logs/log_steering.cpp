@@ -89,15 +89,21 @@ void LogSteering::watch(LogId log, bool wanted) {
   const MachineId node = (plan_.halted && !plan_.ended()) || !plan_.expects_more(log) ? tail.head() : place;
   // A head that has waited for its standby leaves without waiting for calm.
   const bool stays = place == tail.head() && is_needed(place, log);
-  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node, stays) ||
-      (head != nullptr && head->laggard != kNoMachine) || must_hand_over(plan_, reports_, log)) {
+  // The head may not have seen the latest plan, but what it says of a quorum's progress is no less true for that.
+  std::optional<Holding> word;
+  const Holding* last = head != nullptr ? head : reports_.lenient().holding(tail.head(), log);
+  if (head == nullptr && last != nullptr) word = {.committed = last->committed, .overdue_end = last->overdue_end};
+  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node, stays, word ? &*word : head) ||
+      must_hand_over(plan_, reports_, log)) {
     tail.state = TailState::sealing;
     return;
   }
   if (tail.successor && head != nullptr && head->successor_first)
     return switch_to_successor(log, *head->successor_first);
-  if (!tail.successor && ensembles_.wants_successor(plan_.logs[log]) && !reports_.calling_roll())
-    return name_successor(log);
+  const MachineId laggard = head != nullptr ? head->laggard : kNoMachine;
+  if (!tail.successor && (laggard != kNoMachine || ensembles_.wants_successor(plan_.logs[log])) &&
+      !reports_.calling_roll())
+    return name_successor(log, laggard);
   Rounds only_on_disks{tail.first, kForever};  // Later rounds cannot have been lost.
   for (const Member& member : tail.ensemble.members) {
     const Holding* holding = reports_.holding(member.machine, log);
@@ -111,10 +117,11 @@ void LogSteering::watch(LogId log, bool wanted) {
   if (survey.all_answered && !survey.coverage.readable().covers(kept)) tail.state = TailState::sealing;
 }
 
-void LogSteering::name_successor(LogId log) {
+void LogSteering::name_successor(LogId log, MachineId laggard) {
   Tail& tail = plan_.logs[log].tail;
-  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), is_needed(tail.head(), log));
-  if (ensemble.head() != tail.ensemble.head()) return void(tail.state = TailState::sealing);
+  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), is_needed(tail.head(), log), laggard);
+  if (ensemble.head() != tail.ensemble.head() || ensemble.includes(laggard))
+    return void(tail.state = TailState::sealing);
   tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
 }
 

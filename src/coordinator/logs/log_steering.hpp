@@ -1,5 +1,5 @@
 // Keeps every log that is written to open on live machines, by sealing its tail and opening the next.
-// A tail that only needs more members, or others for those being drained, gets a successor instead, and does not stop.
+// A tail that only needs more followers, or other ones, gets a successor instead, and does not stop.
 #pragma once
 
 #include "coordinator/facts/progress.hpp"
@@ -34,7 +34,7 @@ class LogSteering {
   bool is_needed(MachineId id, LogId log) const { return has_samples(plan_, reports_, id, log); }
   void take_back(LogId log);
   void watch(LogId log, bool wanted);
-  void name_successor(LogId log);
+  void name_successor(LogId log, MachineId laggard);
   void switch_to_successor(LogId log, Round first);
   EpochStart this_moment(LogId log) const;
   Epoch epoch_numbered(std::uint32_t number) const;

@@ -8,6 +8,8 @@ namespace tidelock {
 namespace {
 constexpr Duration kShortWindow = 400ms;
 constexpr int kShortWindowsInALongOne = 4;
+constexpr int kShortWindowsInTheLongest = 8;
+constexpr double kAllInTheLongest = 0.97;
 constexpr Duration kLately = 3s;
 constexpr Duration kUsualHalfLife = 2min;
 constexpr double kNearlyAll = 0.88;  // Reports come at uneven times, which blurs a short window's rate.
@@ -20,13 +22,14 @@ void Pace::note(Time now, std::optional<Round> round, Duration report_period) {
   usual_rate_ *= std::exp2(-to_seconds(now - std::exchange(noted_at_, now)) / to_seconds(kUsualHalfLife));
   if (!round || (!samples_.empty() && *round < samples_.back().second)) samples_.clear();
   if (round) samples_.emplace_back(now, *round);
-  while (samples_.size() > 1 && now - samples_[1].first >= kShortWindowsInALongOne * window) samples_.pop_front();
+  while (samples_.size() > 1 && now - samples_[1].first >= kShortWindowsInTheLongest * window) samples_.pop_front();
 
   usual_rate_ = std::max(usual_rate_, rate_over(kShortWindowsInALongOne * window).value_or(0));
   if (is_scheduled()) usual_rate_ = std::min(usual_rate_, scheduled_rate_);
   const std::optional<double> rate = rate_over(window);
   rate_ = rate.value_or(0);
   state_ = rate ? judge() : State::unknown;
+  shortfall_ = find_shortfall(window);
   if (state_ == State::unknown) unknown_at_ = now;
   if (state_ == State::on_schedule) on_schedule_at_ = now;
 }
@@ -41,6 +44,16 @@ std::optional<double> Pace::rate_over(Duration window) const {
   if (after == samples_.begin()) return std::nullopt;
   const auto [then, round] = *std::prev(after);
   return static_cast<double>(samples_.back().second - round) / to_seconds(noted_at_ - then);
+}
+
+double Pace::find_shortfall(Duration window) const {
+  if (state_ == State::slowed || state_ == State::too_slow)
+    return 1 - rate_ / (is_scheduled() ? scheduled_rate_ : usual_rate_);
+  if (state_ != State::on_schedule) return 0;
+  const double share = std::max(rate_over(kShortWindowsInALongOne * window).value_or(scheduled_rate_),
+                                rate_over(kShortWindowsInTheLongest * window).value_or(scheduled_rate_)) /
+                       scheduled_rate_;
+  return share < kAllInTheLongest && kNearlyAll * rate_ < scheduled_rate_ ? 1 - share : 0;
 }
 
 Pace::State Pace::judge() const {

@@ -32,17 +32,22 @@ class Pace {
   double usual_rate() const { return usual_rate_; }
   // Whether it has just got worse, and not merely from a rewind in a run that was already struggling.
   bool is_newly_troubled() const;
+  // The share of each second that it is losing for good, or 0 if it keeps up or gains. A run that is only a little too
+  // slow still counts as on schedule, and takes a few seconds to show here.
+  double shortfall() const { return shortfall_; }
   // For how long it has not kept to a schedule.
   Duration behind_for() const { return noted_at_ - std::max(on_schedule_at_, unknown_at_); }
 
  private:
   std::optional<double> rate_over(Duration window) const;
   State judge() const;
+  double find_shortfall(Duration window) const;
 
   double scheduled_rate_;
   std::deque<std::pair<Time, Round>> samples_;
   State state_ = State::unknown;
   double rate_ = 0;
+  double shortfall_ = 0;
   double usual_rate_ = 0;  // The best that it has kept up lately, but no more than its schedule.
   Time noted_at_{};
   Time on_schedule_at_ = -kNever;

@@ -9,6 +9,13 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kTimeToCatchUp = 1s;
+constexpr int kPatiencesToCatchUp = 10;  // Behind deep links there is that much more to make up.
+
+// It has taken in others' nodes while its own were away.
+bool has_lodgers(const Plan& plan, MachineId id) {
+  return std::ranges::any_of(plan.displaced,
+                             [&](NodeId node) { return plan.placement[node] == id && plan.home[node] != id; });
+}
 
 // Orphans should go where there is room to spare, and a machine's queues show how much it has.
 std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
@@ -77,19 +84,17 @@ std::vector<Candidate> Restarts::hosts(const Plan& plan, const RunReports& repor
 
 std::optional<std::vector<MachineId>> Restarts::choose_homes(const Placer::Question& question, const Plan& plan,
                                                              const RunReports& reports) {
-  auto homes = placer_.ask(question, hosts(plan, reports));
-  if (homes) failed_homes_.clear();
-  return homes;
+  return placer_.ask(question, hosts(plan, reports));
 }
 
 // To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until its nodes have to
 // go back anyway.
 bool Restarts::is_worth_going_home(const Plan& plan, NodeId node) const {
-  if (!failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty()) return true;
   bool is_crowded = false;
   for (NodeId other = 0; other < plan.home.size(); ++other)
     is_crowded |= plan.placement[other] == plan.placement[node] && plan.home[other] != plan.home[node];
-  return is_crowded && pace_.behind_for() > kTimeToCatchUp;
+  return is_crowded &&
+         pace_.behind_for() > kTimeToCatchUp + kPatiencesToCatchUp * plan.patience_with(plan.placement[node]);
 }
 
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
@@ -104,7 +109,10 @@ std::vector<MachineId> Restarts::placement_now(Plan& plan, const RunReports& rep
     }
     const MachineId home = plan.home[node];
     const bool goes_back = plan.halted && (plan.cell_of(keep[node]) == 0 || !plan.confines_failures());
-    const bool is_time = goes_back || (reports.settled(home) && is_worth_going_home(plan, node));
+    const bool is_time =
+        pin.empty() && plan.displaced.contains(node)
+            ? !has_lodgers(plan, home) && (goes_back || (reports.settled(home) && is_worth_going_home(plan, node)))
+            : goes_back || reports.settled(home);
     const MachineId now = keep[node];
     const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
     if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))
@@ -138,9 +146,11 @@ void Restarts::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& 
 
 void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
   std::erase_if(relieved_, [&](MachineId id) { return reports.percent_kept(id) == 100; });
-  for (const MachineId home : plan.home) {
+  std::erase_if(plan.displaced, [&](NodeId node) { return plan.placement[node] == plan.home[node]; });
+  for (NodeId node = 0; node < plan.home.size(); ++node) {
+    const MachineId home = plan.home[node];
     if (!plan.machines[home].up || reports.percent_kept(home) < 100 || shortages_.is_shunned(home))
-      failed_homes_.insert(home);
+      plan.displaced.insert(node);
   }
   std::vector<MachineId> placement = placement_now(plan, reports);
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;

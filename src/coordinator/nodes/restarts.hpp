@@ -39,8 +39,7 @@ class Restarts {
   const Shortages& shortages_;
   const Pace& pace_;
   Placer placer_;
-  std::set<MachineId> failed_homes_;  // Since the homes were chosen.
-  std::set<MachineId> relieved_;      // Stragglers whose nodes have been placed afresh.
+  std::set<MachineId> relieved_;  // Stragglers whose nodes have been placed afresh.
 };
 
 }  // namespace tidelock

@@ -24,6 +24,12 @@ constexpr double kFewestReady = 0.05;  // Fewer are lost in the noise of samplin
 constexpr double kHeadroom = 0.8;
 constexpr double kLeastShare = 0.3;
 constexpr std::size_t kMostAtOnce = 2;
+constexpr double kLongRoundTripUs = 50'000;  // No round trip fills a deep link, but no sound card queues for so long.
+constexpr double kHalfFullPercent = 50;
+constexpr int kPatiencesToRecover = 4;
+constexpr double kSharedMachineShortfall = 0.5;  // The most that a run loses if one machine does the work of two.
+constexpr double kMostlyIdle = 0.5;
+constexpr double kSomeGuilt = 0.25;
 
 struct Path {
   MachineId from = 0;
@@ -101,49 +107,90 @@ std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
 std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now) {
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
   if (std::exchange(generation_, plan.generation) != plan.generation) {
-    readiness_.clear();
-    usual_rate_ = MovingAverage(kUsualMemory);
+    std::erase_if(readiness_, [&](const auto& entry) { return plan.cell_of(entry.first) == plan.generation; });
+    if (plan.generation > 1) recovery_began_ = now;
   }
-
-  using enum Pace::State;
-  std::map<std::pair<MachineId, Symptom>, Duration> signs;  // With how long each may last.
-  const std::vector<MachineId> short_of_cores = slow_to_run(plan, reports, pace, elapsed);
-  const std::vector<MachineId> far_away = slow_to_reach(plan, reports, now);
-  const bool is_urgent = pace.is_newly_troubled();
-  const Duration patience = is_urgent ? kPatience : kPatienceIfNeverFaster;
-  if (pace.state() == slowed || pace.state() == too_slow) {
-    for (const MachineId id : far_away) signs[{id, Symptom::network}] = patience;
-    for (const MachineId id : short_of_cores) signs[{id, Symptom::cores}] = patience;
-  }
-  // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
-  const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
-  for (const auto& [id, percent] : backlogs) {
-    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = patience;
-  }
-  // Deep buffers can hide a lossy head from the graph, but not from its antenna.
-  for (const MachineId id : slow_to_commit(plan, reports, elapsed)) {
-    if (is_urgent && backlogs.empty()) signs.try_emplace({id, Symptom::network}, kPatienceIfOnSchedule);
-  }
+  const Signs signs = find_signs(plan, reports, pace, elapsed);
 
   // A failover empties the buffers, which proves nobody innocent.
-  for (auto& [suspect, guilt] : guilt_)
-    guilt -= signs.contains(suspect) || pace.state() == unknown ? 0 : to_seconds(elapsed) / to_seconds(kForgiveness);
+  for (auto& [suspect, guilt] : guilt_) {
+    if (!signs.contains(suspect) && pace.state() != Pace::State::unknown)
+      guilt -= to_seconds(elapsed) / to_seconds(kForgiveness);
+  }
   std::erase_if(guilt_,
                 [&](const auto& entry) { return entry.second <= 0 || reports.latest(entry.first.first) == nullptr; });
   std::vector<Accusation> accusations;
-  for (const auto& [suspect, allowed] : signs) {
+  for (const auto& [suspect, sign] : signs) {
+    if (sign.harm <= 0) continue;
+    const double allowed_s =
+        std::max(to_seconds(sign.least), to_seconds(plan.patience_with(suspect.first)) / sign.harm);
     double& guilt = guilt_[suspect];
-    guilt = std::min(
-        1.0, guilt + to_seconds(elapsed) / to_seconds(std::max(allowed, 2 * plan.patience_with(suspect.first))));
-    const auto [id, symptom] = suspect;
+    guilt = std::min(1.0, guilt + to_seconds(elapsed) / allowed_s);
     if (guilt < 1) continue;
-    // A slow network makes its disk look slow too.
-    const bool unreachable = is_suspect(id, Symptom::network);
-    accusations.push_back(
-        {id, unreachable ? Symptom::network : symptom,
-         symptom == Symptom::cores && !unreachable ? percent_to_keep(id, plan, pace) : std::uint8_t{0}});
+    accusations.push_back(accusation(suspect, plan, pace));
+    if (suspect.second == Symptom::disk) guilt = 0;  // It loses its logs in two steps, and must earn the second afresh.
   }
   return accusations;
+}
+
+Suspects::Signs Suspects::find_signs(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed) {
+  const Time now = *updated_at_;
+  Signs signs;
+  // A cell that catches up is as busy as it can be, and so are its peers. To move more would only add to that.
+  const auto may_move = [&](MachineId id, double harm) {
+    return now - recovery_began_ >= kPatiencesToRecover * plan.patience_with(id) &&
+           (harm >= kSharedMachineShortfall || has_better_spare(id, plan, reports));
+  };
+  const bool is_urgent = pace.is_newly_troubled();
+  const Duration least = is_urgent ? kPatience : kPatienceIfNeverFaster;
+  const Sign slowing{pace.state() == Pace::State::on_schedule ? kPatienceIfNeverFaster : least, pace.shortfall()};
+  for (const MachineId id : slow_to_run(plan, reports, pace, elapsed)) {
+    if (slowing.harm == 0 || !may_move(id, slowing.harm)) continue;
+    // One that has been left a share has had its slack.
+    signs[{id, Symptom::cores}] = {slowing.least, reports.percent_kept(id) < 100 ? 1 : slowing.harm};
+  }
+  for (const MachineId id : slow_to_reach(plan, reports, now)) {
+    if (slowing.harm > 0 && may_move(id, slowing.harm)) signs[{id, Symptom::network}] = slowing;
+  }
+  // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
+  const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
+  std::erase_if(backlogs_, [&](const auto& entry) { return !backlogs.contains(entry.first); });
+  for (const auto& [id, percent] : backlogs) {
+    MovingAverage& lately = backlogs_.try_emplace(id, kPatience).first->second;
+    lately.add(percent, elapsed);
+    const bool is_excused = percent + 1 < lately.value() || reports.is_late(id);  // It is gaining, or it stands still.
+    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = {least, is_excused ? 0 : percent / kHalfFullPercent};
+  }
+  // Deep buffers can hide a lossy head from the graph, but not from its antenna. A quorum waits for no one disk.
+  for (const MachineId id : slow_to_commit(plan, reports, elapsed)) {
+    const double wait_ms = std::max<double>(commit_waits_ms_.at(id).value(), *reports.latest(id)->commit_wait_ms);
+    const double harm = 2 * wait_ms / 1000;
+    if (!is_urgent || backlogs.size() > backlogs.count(id) || !may_move(id, harm / 2)) continue;
+    Sign& sign = signs.try_emplace({id, Symptom::network}, Sign{kPatienceIfOnSchedule}).first->second;
+    sign.harm = std::max(sign.harm, harm);
+  }
+  return signs;
+}
+
+// One of which nothing bad is known, and which has fewer feeds or has been seen to idle.
+bool Suspects::has_better_spare(MachineId id, const Plan& plan, const RunReports& reports) const {
+  std::vector<int> feeds(plan.machines.size());
+  for (const LogLayout& log : plan.logs) feeds[log.tail.head()] += log.is_feed ? 1 : 0;
+  for (MachineId other = 0; other < feeds.size(); ++other) {
+    if (other == id || !reports.takes_work(other) || reports.is_doubted(other) || is_suspect(other, Symptom::network))
+      continue;
+    const auto ready = readiness_.find(other);
+    if (feeds[other] < feeds[id] || ready == readiness_.end() || ready->second.any.value() < kMostlyIdle) return true;
+  }
+  return false;
+}
+
+// A slow network makes its machine's disk and cores look slow too.
+Accusation Suspects::accusation(Suspect suspect, const Plan& plan, const Pace& pace) const {
+  const auto [id, symptom] = suspect;
+  const auto network = guilt_.find({id, Symptom::network});
+  if (network != guilt_.end() && network->second >= kSomeGuilt) return {id, Symptom::network};
+  return {id, symptom, symptom == Symptom::cores ? percent_to_keep(id, plan, pace) : std::uint8_t{100}};
 }
 
 // A slow path has two ends. The machine with the most waiting on all its paths is the likelier cause.
@@ -162,7 +209,7 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
     if (!others_us) break;
     if (found.empty()) others_round_trip_us_.add(*others_us, now);
     if (mean_us < std::max(kLeastRoundTripUs, kFarSlowerToReach * others_round_trip_us_.at(now))) break;
-    if (fills_a_link) filled_at_[worst] = now;
+    if (fills_a_link || mean_us >= kLongRoundTripUs) filled_at_[worst] = now;
     if (!filled_at_.contains(worst) || now - filled_at_.at(worst) > kFullLinkMemory) break;
     found.push_back(worst);
     std::erase_if(paths, [&](const Path& path) { return path.touches(worst); });
@@ -195,8 +242,7 @@ std::vector<MachineId> Suspects::slow_to_commit(const Plan& plan, const RunRepor
 std::vector<MachineId> Suspects::slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace,
                                              Duration elapsed) {
   if (pace.state() == Pace::State::unknown || pace.rate() == 0) return {};
-  const bool is_usual = pace.state() != Pace::State::slowed;
-  if (is_usual) usual_rate_.add(pace.rate(), elapsed);
+  const bool is_usual = pace.state() == Pace::State::too_slow || pace.shortfall() == 0;
   std::map<MachineId, double> growth;
   for (const MachineId id : std::set(plan.placement.begin(), plan.placement.end())) {
     const RunReport* report = reports.latest(id);
@@ -204,9 +250,9 @@ std::vector<MachineId> Suspects::slow_to_run(const Plan& plan, const RunReports&
     Readiness& ready = readiness_[id];
     ready.nodes.add(report->ready_nodes, elapsed);
     ready.any.add(report->ready_nodes > 0 ? 1 : 0, elapsed);
-    if (is_usual) ready.usual_nodes.add(report->ready_nodes, elapsed);
-    growth[id] =
-        ready.nodes.value() / std::max(kFewestReady, ready.usual_nodes.value()) * usual_rate_.value() / pace.rate();
+    if (is_usual) ready.usual_nodes.add(report->ready_nodes, elapsed), ready.usual_rate.add(pace.rate(), elapsed);
+    growth[id] = ready.nodes.value() / std::max(kFewestReady, ready.usual_nodes.value()) * ready.usual_rate.value() /
+                 pace.rate();
   }
   std::vector<double> all{1};
   for (const auto& [id, factor] : growth) all.push_back(factor);
@@ -214,7 +260,8 @@ std::vector<MachineId> Suspects::slow_to_run(const Plan& plan, const RunReports&
   if (common >= kAllSlower) return {};
   std::vector<MachineId> found;
   for (const auto& [id, factor] : growth) {
-    if (readiness_.at(id).any.value() >= kNeverIdle && factor >= kFarSlowerToRun * common) found.push_back(id);
+    const bool is_slow = factor >= kFarSlowerToRun * common || reports.percent_kept(id) < 100;
+    if (is_slow && readiness_.at(id).any.value() >= kNeverIdle) found.push_back(id);
   }
   return found.size() <= kMostAtOnce ? found : std::vector<MachineId>{};
 }

@@ -42,7 +42,7 @@ void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, con
 void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector) {
   const MachineId self = cluster.find_machine(cluster.coordinator.name);
   if (self == kNoMachine || self >= detector.listed()) return;
-  const bool is_set_aside = detector.partitions().set_aside().contains(self) || cluster.stragglers.contains(self);
+  const bool is_set_aside = detector.partitions().set_aside().contains(self) || cluster.percent_kept(self) < 100;
   if (!detector.is_alive(self) && !is_set_aside) return;
   const bool is_hard_to_reach = detector.most_are_far(cluster);
   const auto fitness = [&](MachineId id) {

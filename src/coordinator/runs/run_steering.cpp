@@ -295,6 +295,7 @@ void RunSteering::rebalance(std::uint64_t request, Plan& plan, const RunReports&
   const auto homes = restarts_.choose_homes({request}, plan, reports);
   if (!homes) return;
   plan.home = place_inputs(*graph_, restarts_.hosts(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
+  plan.displaced.clear();
   plan.rebalance = request;
 }
 
@@ -304,7 +305,9 @@ void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
   const std::vector<MachineId> drawn = place_inputs(*graph_, restarts_.hosts(plan, reports), plan.placement, inputs);
   for (NodeId node = 0; node < drawn.size(); ++node) {
     if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
-    if (drawn[node] != plan.placement[node]) plan.end_cell(plan.placement[node]);
+    if (drawn[node] == plan.placement[node]) continue;
+    plan.displaced.erase(node);
+    plan.end_cell(plan.placement[node]);
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     Tail& tail = plan.logs[log].tail;

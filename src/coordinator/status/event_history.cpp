@@ -84,9 +84,10 @@ void EventHistory::note_machines(const ClusterRecord& before, const ClusterRecor
       continue;
     }
     const Machine& was = before.machines[id];
-    if (after.percent_kept(id) < before.percent_kept(id)) {
+    const bool is_straggler = after.stragglers.contains(id);
+    if (is_straggler && (!before.stragglers.contains(id) || before.stragglers.at(id) != after.stragglers.at(id))) {
       add(Event::Kind::failure, fmt::format("machine {} {}", now.name, after.stragglers.at(id).describe()));
-    } else if (before.percent_kept(id) > 0 && after.percent_kept(id) > before.percent_kept(id)) {
+    } else if (before.percent_kept(id) > 0 && before.stragglers.contains(id) && !is_straggler) {
       add(Event::Kind::recovery, fmt::format("machine {} may have all its work again", now.name));
     }
     const bool restarted = was.incarnation != now.incarnation;

@@ -128,7 +128,6 @@ struct Fault {
 std::ostream& operator<<(std::ostream& out, const Fault& fault) { return out << fault.name; }
 
 constexpr Fault kFaults[] = {
-    {"SlowDisk", [](Stragglers&, Computer& sick) { sick.sickness.disk_step = 100ms; }},
     {"SlowCard", [](Stragglers&, Computer& sick) { sick.sickness.card_bytes_per_second = 200'000; }},
     {"Loss", [](Stragglers&, Computer& sick) { sick.sickness.loss = 0.02; }},
     {"Delay", [](Stragglers&, Computer& sick) { sick.sickness.delay = 30ms; }},
@@ -181,6 +180,19 @@ INSTANTIATE_TEST_SUITE_P(Stragglers, OneSickByChance,
                                                           fault_named("CutOffOneWay")),
                                           testing::Values(0, 3), testing::Range<std::uint64_t>(7, 12)));
 
+struct OneSlowDisk : Stragglers, testing::WithParamInterface<std::size_t> {};
+
+TEST_P(OneSlowDisk, LosesItsLogsAndNoNodeAndTheRestGoOnAtTheirFullRate) {
+  start();
+  computer(GetParam()).sickness.disk_step = 100ms;
+  expect_full_rate_in_two_seconds_without({});
+  EXPECT_EQ(cluster.plan().generation, 1U);
+  for (const LogLayout& log : cluster.plan().logs)
+    EXPECT_TRUE(!log.tail.ensemble.includes(id_of(GetParam())) || log.tail.head() == id_of(GetParam())) << log.name;
+}
+
+INSTANTIATE_TEST_SUITE_P(Stragglers, OneSlowDisk, testing::Values(0, 3));
+
 TEST_F(Stragglers, OneThatHearsNothingIsNotTakenBackByANewCoordinator) {
   start();
   fault_named("CutOffOneWay").inflict(*this, computer(3));
@@ -193,9 +205,10 @@ TEST_F(Stragglers, TwoAtOnceAreBothFound) {
   start();
   computer(2).sickness.delay = 30ms;
   computer(5).sickness.disk_step = 100ms;
-  expect_full_rate_in_two_seconds_without({2, 5});
+  expect_full_rate_in_two_seconds_without({2});
   EXPECT_THAT(status().problems, Contains(HasSubstr("m2 is set aside, as frames were slow")));
-  EXPECT_THAT(status().problems, Contains(HasSubstr("m5 is set aside, as it fell behind in storing")));
+  EXPECT_THAT(status().problems,
+              Contains(testing::ContainsRegex("m5 is left out of .* logs, as it fell behind in storing")));
 }
 
 TEST_F(Stragglers, StuttersThatGrowLongerByDegreesAreNoExcuse) {

@@ -1,0 +1,238 @@
+// What each fault costs behind links that hold two seconds: eight feeds and their engines, on twelve machines.
+#include <gmock/gmock.h>
+
+#include "client/feed_client.hpp"
+#include "cluster/sim_cluster.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/narrator.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint32_t kFeeds = 8;
+constexpr std::uint32_t kMachines = 12;
+constexpr double kRate = 500;
+constexpr std::size_t kFrameBytes = 256;
+
+std::string corner_turn() {
+  std::string text = "name = 'turn'\ndefaults = { frame = 32, delay = 1024, bound = 2048 }\n";
+  constexpr const char* kMix = "stage = 'mix'\nparams.seed = 1";
+  text += fmt::format("[[node]]\nname = 'sum'\nmachine = 'm1'\n{}\n", kMix);
+  for (std::uint32_t i = 0; i < kFeeds; ++i) {
+    text += fmt::format("[[node]]\nname = 'feed{}'\nstage = 'input'\n", i);
+    text += fmt::format("[[node]]\nname = 'filter{}'\n{}\n", i, kMix);
+    text += fmt::format("[[node]]\nname = 'engine{}'\n{}\n", i, kMix);
+    text += fmt::format("[[link]]\nfrom = 'feed{0}'\nto = 'filter{0}'\nframe = {1}\ndelay = 16\nbound = 32\n", i,
+                        kFrameBytes);
+    text += fmt::format("[[link]]\nfrom = 'engine{}'\nto = 'sum'\nframe = 4\n", i);
+    for (std::uint32_t j = 0; j < kFeeds; ++j)
+      text += fmt::format("[[link]]\nfrom = 'filter{}'\nto = 'engine{}'\n", i, j);
+  }
+  return text + "[[output]]\nname = 'out'\nfrom = 'sum'\nframe = 4\n";
+}
+
+struct Policy : testing::TestWithParam<std::uint64_t> {
+  World world{GetParam(), Weather{}};
+  Narrator narrator{world, false};
+  SimCluster cluster{world};
+  Round made = 0;
+  Time made_at{};
+  Duration longest_gap{};
+  std::set<LogId> paused;  // Logs that have been closed.
+  LogId feed = 0;          // One whose machine neither coordinates nor has the output.
+  MachineId victim = 0;
+
+  // m0 starts first, and so coordinates. With `is_sent`, each feed has a sender on its head's machine.
+  void start(bool is_sent = false) {
+    cluster.workload().round_cost = [](NodeId) { return 400us; };
+    cluster.workload().on_turn = [this](NodeId node, const Assignment&, Round round) {
+      if (node != 0 || round <= made) return;
+      made = round;
+      longest_gap = std::max(longest_gap, world.now() - std::exchange(made_at, world.now()));
+    };
+    for (HostId host = 1; host <= kMachines; ++host) {
+      cluster.add_machines(1, {.cores = 4, .log_tuning = {.backlog_bytes = 700 * kFrameBytes}, .host = host});
+      if (host == 1) world.run_for(100ms);
+    }
+    RunOptions options{.clock = {.rate = kRate}, .machines = kMachines};
+    if (!is_sent) options.synthetic = 1;
+    ASSERT_TRUE(cluster.submit(parse_graph(corner_turn(), "turn.toml", cluster.workload().catalog), options));
+    for (LogId each = 0; is_sent && each < kFeeds; ++each) send(each);
+    run_for(8s);
+    while (logs_on(head(feed)) < 4 || plan().machines[head(feed)].name == "m0" ||
+           plan().machines[head(feed)].name == "m1")
+      ++feed;
+    victim = head(feed);
+    longest_gap = {};
+    paused.clear();
+  }
+  void send(LogId log) {
+    Process& process = world.add_computer(fmt::format("antenna{}", log)).spawn("feed");
+    auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
+    world.run_until([&] { return !view.plan().logs.empty(); }, world.now() + 1s);
+    view.send_as(log, {.host = plan().machines[head(log)].host});
+    auto& client = process.emplace<FeedClient>(view, log, 0);
+    client.on_acked = [](const Acked&) {};
+    process.emplace<Ticker>(process.loop(), 20ms,
+                            [&client] { client.push(Buffer(std::string(10 * kFrameBytes, 'x'))); });
+  }
+  void run_for(Duration time) {
+    for (const Time end = world.now() + time; world.now() < end;) {
+      world.run_for(2ms);
+      for (LogId log = 0; log < plan().logs.size(); ++log) {
+        if (plan().logs[log].tail.is_being_sealed()) paused.insert(log);
+      }
+    }
+  }
+  const Plan& plan() const { return cluster.plan(); }
+  MachineId head(LogId log) const { return plan().logs[log].tail.head(); }
+  Computer& computer(MachineId id) { return cluster.machine(plan().machines[id].name).computer(); }
+  std::ptrdiff_t nodes_on(MachineId id) const { return std::ranges::count(plan().placement, id); }
+  std::ptrdiff_t logs_on(MachineId id) const {
+    return std::ranges::count_if(plan().logs, [&](const LogLayout& log) { return log.tail.ensemble.includes(id); });
+  }
+  void freeze(MachineId id, Duration time) {
+    computer(id).pause_all();
+    run_for(time);
+    computer(id).resume_all();
+  }
+  void expect_on_schedule() {
+    const Status now = cluster.status().value();
+    EXPECT_GT(now.progress() + kRate / 2, now.scheduled) << to_text(now);
+  }
+  void expect_one_hidden_move() {
+    EXPECT_EQ(plan().generation, 2U);
+    EXPECT_EQ(nodes_on(victim), 0);
+    EXPECT_LT(longest_gap / 1ms, 250);
+  }
+};
+
+TEST_P(Policy, StumblesThatTheLinksHideCostNothing) {
+  start();
+  for (int stumbles = 0; stumbles < 4; ++stumbles, run_for(1300ms)) freeze(victim, 700ms);
+  computer(victim).sickness.slowdown = 10;
+  run_for(1200ms);
+  computer(victim).sickness.slowdown = 1;
+  run_for(5s);
+  EXPECT_EQ(plan().generation, 1U);
+  EXPECT_THAT(cluster.map().stragglers, IsEmpty());
+  EXPECT_THAT(paused, IsEmpty());
+  expect_on_schedule();
+}
+
+TEST_P(Policy, ASlowDiskLosesItsShardsWithNoPauseAndKeepsItsHeadAndNodes) {
+  start();
+  ASSERT_GT(logs_on(victim), 3);
+  computer(victim).sickness.disk_step = 20ms;
+  run_for(10s);
+  EXPECT_EQ(logs_on(victim), 1);
+  EXPECT_EQ(head(feed), victim);
+  EXPECT_EQ(plan().generation, 1U);
+  EXPECT_THAT(paused, IsEmpty());
+  EXPECT_THAT(cluster.status().value().problems, Contains(HasSubstr("is left out of other machines' logs")));
+  expect_on_schedule();
+}
+
+TEST_P(Policy, AVerySlowDiskLosesItsHeadTooAndStillNoNode) {
+  start();
+  computer(victim).sickness.disk_step = 400ms;
+  run_for(10s);
+  EXPECT_EQ(logs_on(victim), 0);
+  EXPECT_EQ(plan().generation, 1U);
+  EXPECT_LT(longest_gap / 1ms, 250);
+  expect_on_schedule();
+}
+
+TEST_P(Policy, ASlowCardCostsOneMove) {
+  start();
+  computer(victim).sickness.card_bytes_per_second = 150'000;
+  run_for(12s);
+  expect_one_hidden_move();
+  expect_on_schedule();
+}
+
+TEST_P(Policy, LossCostsOneMove) {
+  start();
+  computer(victim).sickness.loss = 0.05;
+  run_for(15s);
+  expect_one_hidden_move();
+  expect_on_schedule();
+}
+
+TEST_P(Policy, SlowCoresCostOneMove) {
+  start();
+  computer(victim).sickness.slowdown = 15;
+  run_for(12s);
+  expect_one_hidden_move();
+  expect_on_schedule();
+}
+
+TEST_P(Policy, CoresThatAreOnlyALittleTooSlowAreFoundInTheEnd) {
+  start();
+  computer(victim).sickness.slowdown = 5.4;
+  run_for(30s);
+  EXPECT_GT(plan().generation, 1U);
+  expect_on_schedule();
+}
+
+TEST_P(Policy, AFrozenMachinePausesOnlyTheLogThatItLeads) {
+  start();
+  freeze(victim, 3s);
+  run_for(5s);
+  EXPECT_THAT(paused, testing::ElementsAre(feed));
+  expect_one_hidden_move();
+}
+
+TEST_P(Policy, AFeedIsNotDrawnBackToItsSenderWhileTheRunKeepsUp) {
+  start(true);
+  freeze(victim, 3s);
+  run_for(25s);
+  expect_one_hidden_move();
+}
+
+TEST_P(Policy, ANewCoordinatorSendsNobodyHome) {
+  start();
+  freeze(victim, 3s);
+  run_for(8s);
+  const std::vector<MachineId> before = plan().placement;
+  const MachineId coordinator = plan().find_machine(cluster.map().coordinator.name);
+  computer(coordinator).kill_all();
+  run_for(10s);
+  for (NodeId node = 0; node < before.size(); ++node)
+    EXPECT_TRUE(before[node] == coordinator || plan().placement[node] == before[node]) << node;
+}
+
+TEST_P(Policy, ManySlowMachinesAreOverload) {
+  start();
+  for (MachineId id = 0; id < kMachines; id += 2) computer(id).sickness.slowdown = 10;
+  run_for(12s);
+  EXPECT_EQ(plan().generation, 1U);
+}
+
+TEST_P(Policy, OnlyTheCoordinatorIsDialledWhileNothingFails) {
+  start();
+  std::set<Address> dialled;
+  world.fabric().route = [&](const Address& address, Lane) { return *dialled.insert(address).first; };
+  run_for(9s);
+  world.fabric().route = nullptr;
+  EXPECT_THAT(dialled, testing::ElementsAre(cluster.map().coordinator.address));
+}
+
+TEST_P(Policy, AMachineThatAcceptsNoNewConnectionsIsFoundOnceOneIsNeeded) {
+  start();
+  world.fabric().deafen(computer(victim));
+  cluster.node_process(1 + 3 * ((feed + 1) % kFeeds))->kill();
+  run_for(7s);
+  EXPECT_FALSE(plan().machines[victim].up);
+  run_for(5s);
+  expect_on_schedule();
+}
+
+INSTANTIATE_TEST_SUITE_P(DeepLinks, Policy, testing::Values(1));
+
+}  // namespace
+}  // namespace tidelock::sim
