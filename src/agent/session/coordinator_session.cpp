@@ -237,8 +237,10 @@ void CoordinatorSession::connect_afresh() {
   }));
 }
 
+// Just after an outage of etcd, a sound coordinator may have neither a pulse nor the map that this agent reports under.
 void CoordinatorSession::take_over() {
-  deposed_ = loop_.now() - heard_at_ >= patience() ? followed_ : 0;
+  const bool is_excused = !hung_up_ && loop_.now() - store_stalled_at_ < kRedial;
+  deposed_ = loop_.now() - heard_at_ >= patience() && !is_excused ? followed_ : 0;
   polling_ = true;
   pulse_.reset();
   follower_.take_over(life_.guard([this] { polling_ = false; }));
