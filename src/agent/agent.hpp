@@ -52,6 +52,7 @@ class Agent {
   Store& store_;
   AgentConfig config_;
   Machine self_;
+  NotingNetwork network_;
   RunShare::Context context_;
   MapFollower follower_;
   RunGraphs graphs_;

@@ -10,8 +10,9 @@ namespace {
 
 constexpr Duration kPingPeriod = 400ms;
 constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
-constexpr int kPingsPerCheck = 10;  // Then it dials again in any case, since a firewall may spare only old connections.
+constexpr int kPingsPerCheck = 10;      // At the least, between two fresh connections to a peer that answers.
 constexpr int kSentries = 3;
+constexpr std::size_t kFewMachines = 10;  // That can all keep dialling each other.
 constexpr std::size_t kSuspectsPerPing = 8;
 
 // Only that agent answers, so one whose address leads to another counts as out of reach.
@@ -54,8 +55,8 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
 
 bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection; }
 
-Prober::Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self)
-    : network_(network), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
+Prober::Prober(Loop& loop, Network& network, NotingNetwork& others, const ClusterMap& map, Incarnation self)
+    : network_(network), others_(others), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
   network.serve(Lane::echo, [this, self](ConnectionPtr accepted) {
     auto& caller = callers_.add(std::move(accepted));
     caller.connection->on_message = [this, &caller, self](const Message& ping) {
@@ -77,8 +78,9 @@ Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
   if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear(), suspects_.clear();
   ticker_.set_period(kPingPeriod + grace_for_logs(map_) / kPingsPerConnection);
-  std::set<MachineId> wanted;
-  add_sentry_duty(map_, self, wanted);
+  guarded_.clear();
+  add_sentry_duty(map_, self, guarded_);
+  std::set<MachineId> wanted = guarded_;
   for (const auto& [run, plan] : map_.runs) {
     if (const auto graph = graphs.find(run); graph && plan.has_started()) add_peers(*graph, plan, self, wanted);
   }
@@ -103,15 +105,17 @@ void Prober::take_up_suspects() {
   for (std::size_t count = 0; count < std::min(kSuspectsPerPing, suspects_.size()); ++count) {
     const MachineId id = suspects_[next_suspect_++ % suspects_.size()];
     if (id < map_.machines.size() && map_.machines[id].up)
-      peers_.try_emplace(id, Peer{map_.machines[id].incarnation, true});
+      peers_.try_emplace(id, Peer{map_.machines[id].incarnation, true}).first->second.owes_check = true;
   }
 }
 
-// Among many, each machine has several peers that take turns at it.
 void Prober::check_oldest_connection() {
-  if (map_.machines.size() > kPingsPerCheck && pings_ % kPingsPerCheck != 0) return;
+  const std::set<Address> dialled = others_.take_dialled();
+  for (auto& [id, peer] : peers_)
+    peer.owes_check |= map_.machines.size() <= kFewMachines || guarded_.contains(id) ||
+                       (peer.connection && dialled.contains(map_.machines[id].address));
   const auto age = [&](const auto& entry) {
-    return entry.second.unanswered == 0 ? pings_ - entry.second.dialled_at : 0;
+    return entry.second.owes_check && entry.second.unanswered == 0 ? pings_ - entry.second.dialled_at : 0;
   };
   const auto oldest = std::ranges::max_element(peers_, {}, age);
   if (oldest != peers_.end() && age(*oldest) >= kPingsPerCheck) dial(oldest->first, oldest->second);
@@ -131,6 +135,7 @@ void Prober::ping_all() {
 
 void Prober::dial(MachineId id, Peer& peer) {
   peer.dialled_at = pings_;
+  peer.owes_check = false;
   peer.previous = std::exchange(peer.connection, network_.dial(map_.machines[id].address, Lane::echo));
   if (peer.previous) peer.previous->on_close = [](const std::string&) {};
   peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };

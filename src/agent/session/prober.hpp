@@ -3,8 +3,13 @@
 //
 // It pings only the few machines that this one shares a log with. Those that it shares links with can be hundreds, and
 // their trunks say which of them are worth a ping.
+//
+// A firewall may spare only old connections. So a peer is dialled afresh after anything else here has dialled it, or
+// if its trunk is silent. Among many machines that is all, but that three keep dialling the coordinator for its
+// clients.
 #pragma once
 
+#include "agent/session/noting_network.hpp"
 #include "cluster/run_graphs.hpp"
 #include "core/sessions.hpp"
 
@@ -12,7 +17,7 @@ namespace tidelock {
 
 class Prober {
  public:
-  Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self);
+  Prober(Loop& loop, Network& network, NotingNetwork& others, const ClusterMap& map, Incarnation self);
   ~Prober();
 
   // From now on it watches the machines that this one shares an open log with, and any that are silent.
@@ -27,6 +32,7 @@ class Prober {
   struct Peer {
     Incarnation incarnation = 0;
     bool is_suspect = false;  // So it is watched only until it answers.
+    bool owes_check = false;  // Of whether it can still be dialled.
     ConnectionPtr connection;
     ConnectionPtr previous;        // It may yet answer, if handshakes are merely slow.
     int unanswered = 0;            // Counting pings instead of time, so that a pause of this process blames nobody.
@@ -43,8 +49,10 @@ class Prober {
   void dial(MachineId id, Peer& peer);
 
   Network& network_;
+  NotingNetwork& others_;  // By which the rest of the agent dials.
   const ClusterMap& map_;
   std::map<MachineId, Peer> peers_;
+  std::set<MachineId> guarded_;  // Those that it watches as a sentry.
   std::vector<MachineId> suspects_;
   std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
