@@ -23,20 +23,21 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   if (!entry.machine.up && entry.standing == Standing::in_service) problem(fmt::format("machine {} is down", name));
   if (entry.machine.up && map.is_released(id) && detector.workers() < 2)
     problem(fmt::format("fewer than two machines take work; `tidelock drain {0} --undo` lets {0} help", name));
-  if (const auto& aside = detector.partitions().set_aside(); aside.contains(id) && aside.at(id) < map.machines.size()) {
-    problem(fmt::format("machine {} is set aside while it is cut off from {}", name, map.machines[aside.at(id)].name));
-  }
-  if (const auto& refused = detector.duplicates(); refused.contains(id) && refused.at(id) < map.machines.size()) {
-    const Machine& owner = map.machines[refused.at(id)];
-    problem(fmt::format("machine {} is refused, since it has the address of {}, {}; give each its own with --advertise",
-                        name, owner.name, owner.address));
+  const Exclusion exclusion = detector.roll().exclusion(id).value_or(Exclusion{});
+  if (exclusion.other < map.machines.size()) {
+    const Machine& other = map.machines[exclusion.other];
+    problem(exclusion.cause == Exclusion::Cause::cut_off
+                ? fmt::format("machine {} is set aside while it is cut off from {}", name, other.name)
+                : fmt::format(
+                      "machine {} is refused, since it has the address of {}, {}; give each its own with --advertise",
+                      name, other.name, other.address));
   }
   if (map.stragglers.contains(id)) {
     entry.straggler = map.stragglers.at(id);
     problem(fmt::format("machine {} {}; it will be tried again", name, entry.straggler->describe()));
   }
   if (detector.short_of_disk(id)) problem(fmt::format("the disk of machine {} is full", name));
-  if (!entry.machine.up && !detector.hung_disks().set_aside().contains(id)) return;
+  if (!entry.machine.up && exclusion.cause != Exclusion::Cause::hung_disk) return;
   if (report->disk_wait() >= HungDisks::kLeastPatience) {
     problem(fmt::format("the disk of machine {} has not answered for {} s", name, report->disk_wait() / 1s));
   }

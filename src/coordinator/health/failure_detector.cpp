@@ -110,12 +110,37 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   patience_ = std::max(patience_, least_patience_);
   sequence_ = cluster.sequence();
 
+  const std::size_t listed = cluster.machines.size();
+  call_roll(cluster);
+  count_heads(cluster);
+  hung_disks_.update(cluster, roll_, now);
+  partitions_.update(cluster, roll_, now);
+  weigh_lateness(cluster);
+  hear_witnesses();
+  watch_predecessor(cluster);
+  stragglers_.update(cluster, roll_, calling_roll_);
+  // One that is heard again may still hear nothing. Its next report will tell.
+  for (MachineId id = 0; id < listed; ++id) {
+    if (is_alive(id) && is_returning(id, cluster) && !latest(id)->hears_coordinator)
+      roll_.exclude(id, {Exclusion::Cause::deaf});
+  }
+  refuse_duplicates(cluster, listed);
+
+  std::vector<MachineId> lost = enter_verdicts(cluster);
+  heed_standings(cluster);
+  racks_ = racks_of(cluster);
+  seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id); });
+  roomy_seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id) && !short_of_disk(id); });
+  cluster.share_machines();
+  return lost;
+}
+
+// Adds the machines that are new to the cluster.
+void FailureDetector::call_roll(ClusterMap& cluster) {
   std::map<std::string_view, MachineId> ids;
   cluster.machines.reserve(cluster.machines.size() + members_.size());  // The names must not move.
   for (MachineId id = 0; id < cluster.machines.size(); ++id) ids[cluster.machines[id].name] = id;
-  const std::size_t listed = cluster.machines.size();
-  by_id_.assign(listed, nullptr);
-  alive_ = 0;
+  by_id_.assign(cluster.machines.size(), nullptr);
   for (auto& [name, member] : members_) {
     // A late report may have slipped in while its sender's successor was being written to etcd.
     const Machine& sender = member.report.machine;
@@ -126,7 +151,6 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
         known != ids.end() && cluster.machines[known->second].up ? patience_with(cluster, known->second) : 0ms;
     member.written_off = ghost || !lives(member);
     if (member.written_off) continue;
-    ++alive_;
     if (known != ids.end()) {
       by_id_[known->second] = &member;
     } else {
@@ -134,30 +158,20 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
       by_id_.push_back(&member);
     }
   }
-  count_heads(cluster);
-  hung_disks_.update(cluster, reports(), now);
-  for (const MachineId id : hung_disks_.set_aside()) set_aside(id, cluster);
-  partitions_.update(cluster, reports(), now);
-  for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, cluster);
+  std::vector<const Report*> reports;
+  reports.reserve(by_id_.size());
+  for (const Member* member : by_id_) reports.push_back(member != nullptr ? &member->report : nullptr);
+  roll_ = Roll(std::move(reports));
+}
 
-  weigh_lateness(cluster);
-  hear_witnesses();
-  watch_predecessor(cluster);
-  stragglers_.update(cluster, reports(), calling_roll_);
-  for (const auto& [id, straggler] : cluster.stragglers) {
-    if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
-  }
-  // One that is heard again may still hear nothing. Its next report will tell.
-  for (MachineId id = 0; id < listed; ++id) {
-    if (is_alive(id) && is_returning(id, cluster) && !latest(id)->hears_coordinator) set_aside(id, cluster);
-  }
-  refuse_duplicates(cluster, listed);
-
+// Says which machines have lost their processes.
+std::vector<MachineId> FailureDetector::enter_verdicts(ClusterRecord& cluster) {
+  const Time now = loop_.now();
   std::vector<MachineId> lost;
   calling_roll_ = false;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     Machine& machine = cluster.machines[id];
-    if (by_id_[id] != nullptr) {
+    if (is_alive(id)) {
       if (machine.incarnation != by_id_[id]->report.machine.incarnation) {
         lost.push_back(id);
         replaced_.insert(machine.incarnation);
@@ -167,6 +181,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
       if (owner != 0 && !cluster.is_established) cluster.owners[machine.disk] = owner;
       continue;
     }
+    if (by_id_[id] != nullptr) by_id_[id]->up_since = now;
     const bool missed =
         now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
     calling_roll_ |= machine.up && !missed;
@@ -175,11 +190,6 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
       lost.push_back(id);
     }
   }
-  heed_standings(cluster);
-  racks_ = racks_of(cluster);
-  seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id); });
-  roomy_seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id) && !short_of_disk(id); });
-  cluster.share_machines();
   return lost;
 }
 
@@ -229,7 +239,7 @@ void FailureDetector::hear_witnesses() {
   const auto is_overdue = [&](MachineId id) {
     return loop_.now() - by_id_[id]->heard_at > std::max(lateness_limit(), by_id_[id]->hidden);
   };
-  const auto hidden = [&](MachineId id) { return id < by_id_.size() && is_alive(id) ? by_id_[id]->hidden : 0ms; };
+  const auto hidden = [&](MachineId id) { return is_alive(id) ? by_id_[id]->hidden : 0ms; };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
   std::vector<MachineId> deaf;  // They hear none of their peers.
@@ -259,10 +269,10 @@ void FailureDetector::hear_witnesses() {
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (is_alive(id)) by_id_[id]->is_heard_by_peers = heard_by[id] > std::max(1, missed_by[id]);
   }
-  most_are_late_ = 2 * late > alive_;
+  most_are_late_ = 2 * late > alive();
   // If it is the coordinator that is deaf, all the others are soon late.
-  if (deaf.size() == 1 && (late == 0 || late + 1 == alive_)) stragglers_.accuse({deaf[0], Symptom::silence});
-  if (2 * late >= alive_) return;
+  if (deaf.size() == 1 && (late == 0 || late + 1 == alive())) stragglers_.accuse({deaf[0], Symptom::silence});
+  if (2 * late >= alive()) return;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
     if (is_overdue(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});
@@ -288,11 +298,11 @@ void FailureDetector::count_heads(const ClusterRecord& cluster) {
 }
 
 bool FailureDetector::may_judge() const {
-  return alive_ >= 2 && (!outnumbered_since_ || loop_.now() - *outnumbered_since_ > kTimeToGiveWay);
+  return alive() >= 2 && (!outnumbered_since_ || loop_.now() - *outnumbered_since_ > kTimeToGiveWay);
 }
 
 bool FailureDetector::gives_way() const {
-  return most_are_late_ || (!may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_));
+  return most_are_late_ || (!may_judge() && (alive() < 2 || loop_.now() >= *outnumbered_since_));
 }
 
 bool FailureDetector::is_far(MachineId id) const { return is_alive(id) && by_id_[id]->far_since; }
@@ -310,23 +320,9 @@ bool FailureDetector::most_are_far(const ClusterRecord& cluster) const {
   return far >= 2 && 2 * far > others;
 }
 
-std::vector<const Report*> FailureDetector::reports() const {
-  std::vector<const Report*> reports;
-  reports.reserve(by_id_.size());
-  for (const Member* member : by_id_) reports.push_back(member != nullptr ? &member->report : nullptr);
-  return reports;
-}
-
-void FailureDetector::set_aside(MachineId id, const ClusterRecord& cluster) {
-  members_.at(cluster.machines[id].name).up_since = loop_.now();
-  by_id_[id] = nullptr;
-  --alive_;
-}
-
 // An address leads to one agent at most, so it stays with the machine that has it. If that is the wrong one, its peers
 // cannot reach it, it is set aside for that, and the other gets its turn.
 void FailureDetector::refuse_duplicates(ClusterRecord& cluster, std::size_t listed) {
-  duplicates_.clear();
   std::map<std::string_view, MachineId> owners;
   for (const bool incumbents : {true, false}) {
     for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -338,8 +334,7 @@ void FailureDetector::refuse_duplicates(ClusterRecord& cluster, std::size_t list
       if (address.empty() || incumbents != (id < listed && machine.up && machine.address == address)) continue;
       const MachineId owner = owners.try_emplace(address, id).first->second;
       if (owner == id || !is_alive(id)) continue;
-      duplicates_[id] = owner;
-      set_aside(id, cluster);
+      roll_.exclude(id, {Exclusion::Cause::duplicate, owner});
       if (id >= listed) cluster.machines[id].up = false;
     }
   }
@@ -386,7 +381,7 @@ const Report* FailureDetector::last_words(const std::string& name) const {
 }
 
 bool FailureDetector::short_of_disk(MachineId id) const {
-  return by_id_[id] != nullptr && by_id_[id]->full_at && loop_.now() - *by_id_[id]->full_at < kFullDiskMemory;
+  return is_alive(id) && by_id_[id]->full_at && loop_.now() - *by_id_[id]->full_at < kFullDiskMemory;
 }
 
 bool FailureDetector::is_late(MachineId id) const {
@@ -396,7 +391,7 @@ bool FailureDetector::is_late(MachineId id) const {
 bool FailureDetector::is_calm() const { return loop_.now() - calm_since_ >= kCalmTime; }
 
 bool FailureDetector::settled(MachineId id) const {
-  return by_id_[id] != nullptr && loop_.now() - by_id_[id]->up_since >= kSettlingTime;
+  return is_alive(id) && loop_.now() - by_id_[id]->up_since >= kSettlingTime;
 }
 
 }  // namespace tidelock

@@ -1,8 +1,10 @@
 // The latest report from each machine, and which machines are alive.
 //
-// A wrong guess costs one rewind and nothing else, so it guesses early: a machine is dead once its connection has
+// A wrong guess costs one recovery and nothing else, so it guesses early: a machine is dead once its connection has
 // closed or it has been silent for half a second, and is set aside sooner if its peers miss it too. If the dead keep
 // coming back, it grows more patient. Where deep links hide a machine's silence from the outputs, it waits longer.
+//
+// Each update draws up one Roll, which has every verdict. Nothing else says who counts as down, or why.
 #pragma once
 
 #include <map>
@@ -31,10 +33,11 @@ class FailureDetector {
   std::vector<MachineId> update(ClusterMap& cluster);
 
   // These tell how things stood at the last update.
-  std::size_t alive() const { return alive_; }
-  bool calling_roll() const { return calling_roll_; }   // Some machine has yet to find this coordinator.
-  std::size_t listed() const { return by_id_.size(); }  // The machines as of the last update. It knows no others.
-  bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
+  std::size_t alive() const { return roll_.present(); }
+  bool calling_roll() const { return calling_roll_; }  // Some machine has yet to find this coordinator.
+  std::size_t listed() const { return roll_.size(); }  // The machines as of the last update. It knows no others.
+  bool is_alive(MachineId id) const { return roll_[id] != nullptr; }
+  const Roll& roll() const { return roll_; }
   // Alive, and not drained. A drain gives way when fewer than two machines would be left, unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
   std::size_t workers() const { return std::ranges::count(takes_work_, true); }
@@ -43,9 +46,7 @@ class FailureDetector {
   const Seats& roomy_seats() const { return roomy_seats_; }  // and of those that are not short of disk.
   bool is_leaving(MachineId id) const { return is_alive(id) && !takes_work(id); }
   // Null unless the machine is alive.
-  const Report* latest(MachineId id) const {
-    return id < by_id_.size() && is_alive(id) ? &by_id_[id]->report : nullptr;
-  }
+  const Report* latest(MachineId id) const { return roll_[id]; }
   // Also null if it has not yet seen the present map, and so may be about to act on it.
   const Report* current(MachineId id) const;
 
@@ -66,10 +67,7 @@ class FailureDetector {
   // Takes effect at the next update.
   void accuse(const Accusation& accusation) { stragglers_.accuse(accusation); }
 
-  const Partitions& partitions() const { return partitions_; }
-  // Those that are set aside since they advertise another's address, each with that other.
-  const std::map<MachineId, MachineId>& duplicates() const { return duplicates_; }
-  const HungDisks& hung_disks() const { return hung_disks_; }
+  bool seems_deaf(MachineId id) const { return partitions_.seems_deaf(id); }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
   bool is_late(MachineId id) const;  // Its last report may no longer be true.
@@ -104,8 +102,8 @@ class FailureDetector {
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;
-  std::vector<const Report*> reports() const;
-  void set_aside(MachineId id, const ClusterRecord& cluster);
+  void call_roll(ClusterMap& cluster);
+  std::vector<MachineId> enter_verdicts(ClusterRecord& cluster);
   void refuse_duplicates(ClusterRecord& cluster, std::size_t listed);
   void heed_standings(ClusterRecord& cluster);
 
@@ -120,19 +118,18 @@ class FailureDetector {
   Time updated_at_;
   Time calm_since_ = loop_.now();
   std::map<std::string, Member> members_;
-  std::vector<Member*> by_id_;  // Those alive.
+  std::vector<Member*> by_id_;  // Those that are not silent.
+  Roll roll_;
   std::optional<Time> outnumbered_since_;
   std::set<Incarnation> replaced_;
   HungDisks hung_disks_;
   Partitions partitions_;
   Stragglers stragglers_;
-  std::map<MachineId, MachineId> duplicates_;
   double jitter_s_ = 0;  // That of the machines in service, but for the worst few.
   std::vector<bool> takes_work_;
   Racks racks_;
   Seats seats_;
   Seats roomy_seats_;
-  std::size_t alive_ = 0;
   bool calling_roll_ = true;
   bool most_are_late_ = false;
   bool has_watched_predecessor_ = false;

@@ -5,9 +5,7 @@
 // at a time and are overloaded together, so a disk is given seconds if it is slow alone, and a minute in company.
 #pragma once
 
-#include <set>
-
-#include "cluster/report.hpp"
+#include "coordinator/health/roll.hpp"
 
 namespace tidelock {
 
@@ -15,19 +13,18 @@ class HungDisks {
  public:
   static constexpr Duration kLeastPatience = 5s;
 
-  // `reports` are by machine, and null for those that are silent. It leaves at least two machines that take work.
-  void update(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now);
-  const std::set<MachineId>& set_aside() const { return set_aside_; }
+  // It leaves at least two machines that take work.
+  void update(const ClusterRecord& cluster, Roll& roll, Time now);
 
  private:
   struct Record {
     Time slow_until{};                   // Some time after it was last seen to be, since a slow disk has quick moments.
     Duration patience = kLeastPatience;  // Doubles whenever the disk answers after all, so that it cannot come and go.
     Time taken_back_at{};
+    bool is_hung = false;
   };
 
   std::vector<Record> records_;  // By machine.
-  std::set<MachineId> set_aside_;
 };
 
 }  // namespace tidelock

@@ -35,26 +35,25 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
 
 }  // namespace
 
-void Partitions::gather(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now) {
+void Partitions::gather(const ClusterRecord& cluster, const Roll& roll, Time now) {
   const std::map<Partition, Time> before = std::exchange(since_, {});
   deaf_.clear();
-  for (MachineId id = 0; id < reports.size(); ++id) {
-    if (reports[id] == nullptr || reports[id]->unreachable.empty()) continue;
-    for (MachineId peer = 0; peer < reports.size(); ++peer) {
-      if (reports[peer] == nullptr ||
-          std::ranges::count(reports[id]->unreachable, reports[peer]->machine.incarnation) == 0)
+  for (MachineId id = 0; id < roll.size(); ++id) {
+    if (roll[id] == nullptr || roll[id]->unreachable.empty()) continue;
+    for (MachineId peer = 0; peer < roll.size(); ++peer) {
+      if (roll[peer] == nullptr || std::ranges::count(roll[id]->unreachable, roll[peer]->machine.incarnation) == 0)
         continue;
       const Partition partition = std::minmax(id, peer);
       since_[partition] = before.contains(partition) ? before.at(partition) : now;
       // Its peers have stopped watching it, and so do not complain too.
-      if (cluster.percent_kept(id) < 100 || (!cluster.machines[id].up && !reports[id]->hears_coordinator)) continue;
-      if (now - since_[partition] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
+      if (cluster.percent_kept(id) < 100 || (!cluster.machines[id].up && !roll[id]->hears_coordinator)) continue;
+      if (now - since_[partition] >= kStaleComplaint && roll[peer]->unreachable.empty()) deaf_.insert(peer);
     }
   }
 }
 
-void Partitions::update(const ClusterMap& map, const std::vector<const Report*>& reports, Time now) {
-  gather(map, reports, now);
+void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
+  gather(map, roll, now);
   std::map<MachineId, int> partitions_of;
   for (const auto& [partition, since] : since_) {
     if (now - since >= kStaleComplaint) ++partitions_of[partition.first], ++partitions_of[partition.second];
@@ -68,24 +67,25 @@ void Partitions::update(const ClusterMap& map, const std::vector<const Report*>&
     std::size_t nodes = 0;
     for (const auto& [run, plan] : map.runs) {
       awaited |= is_awaited_by_a_seal(plan, id);
-      mending |= is_mending(plan, id, *reports[id]);
+      mending |= is_mending(plan, id, *roll[id]);
       if (plan.computes()) nodes += std::ranges::count(plan.placement, id);
     }
     return std::tuple(-std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
                       machine.name == map.coordinator.name, awaited, !mending, nodes);
   };
 
-  set_aside_.clear();
-  const std::size_t heard = reports.size() - std::ranges::count(reports, nullptr);
+  std::map<MachineId, MachineId> set_aside;  // Each with one that it is cut off from.
+  const std::size_t heard = roll.present();
   for (const auto& [partition, since] : since_) {
     auto [aside, kept] = partition;
-    if (set_aside_.contains(aside) || set_aside_.contains(kept) || heard - set_aside_.size() <= 2) continue;
+    if (set_aside.contains(aside) || set_aside.contains(kept) || heard - set_aside.size() <= 2) continue;
     if (worth(kept) < worth(aside)) std::swap(aside, kept);
-    if (!map.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;
+    if (!map.machines[aside].up || now - since >= kStaleComplaint) set_aside[aside] = kept;
   }
   // So many complaints are more likely to mean overload, which fewer machines would only make worse.
-  if (set_aside_.size() > std::max<std::size_t>(2, heard / 3)) {
-    std::erase_if(set_aside_, [&](const auto& entry) { return map.machines[entry.first].up; });
+  const bool is_overload = set_aside.size() > std::max<std::size_t>(2, heard / 3);
+  for (const auto& [id, peer] : set_aside) {
+    if (!is_overload || !map.machines[id].up) roll.exclude(id, {Exclusion::Cause::cut_off, peer});
   }
 }
 

@@ -4,26 +4,23 @@
 
 #include <set>
 
-#include "cluster/report.hpp"
+#include "coordinator/health/roll.hpp"
 
 namespace tidelock {
 
 class Partitions {
  public:
-  // `reports` are by machine, and null for those that are silent. It leaves at least two machines.
-  void update(const ClusterMap& map, const std::vector<const Report*>& reports, Time now);
-  // Each machine that is set aside, with one that it is cut off from.
-  const std::map<MachineId, MachineId>& set_aside() const { return set_aside_; }
+  // It leaves at least two machines.
+  void update(const ClusterMap& map, Roll& roll, Time now);
   // It reaches all its peers, and one cannot reach it. It may have had to stay in service.
   bool seems_deaf(MachineId id) const { return deaf_.contains(id); }
 
  private:
   using Partition = std::pair<MachineId, MachineId>;
-  void gather(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now);
+  void gather(const ClusterRecord& cluster, const Roll& roll, Time now);
 
   std::map<Partition, Time> since_;
   std::set<MachineId> deaf_;
-  std::map<MachineId, MachineId> set_aside_;
 };
 
 }  // namespace tidelock

@@ -20,10 +20,10 @@ constexpr std::uint32_t kLongStallMs = 40;
 constexpr Duration kLongestBusySpell = 5s;  // Every agent is busy for a moment at a rewind.
 
 // Machines that share a starved host are late in turn, each for long enough to stand out.
-bool most_are_starved(const std::vector<const Report*>& reports) {
-  const auto starved = std::ranges::count_if(
-      reports, [](const Report* each) { return each != nullptr && each->stall_ms >= kLongStallMs; });
-  return starved >= 2 && 2 * starved >= std::ssize(reports) - std::ranges::count(reports, nullptr);
+bool most_are_starved(const Roll& roll) {
+  const auto starved =
+      std::ranges::count_if(roll, [](const Report* each) { return each != nullptr && each->stall_ms >= kLongStallMs; });
+  return starved >= 2 && std::cmp_greater_equal(2 * starved, roll.present());
 }
 
 // The machines that must be left, or the feeds of some run would wait.
@@ -68,12 +68,10 @@ bool Stragglers::is_doubted(MachineId id) const {
   return record != records_.end() && loop_.now() < record->second.doubted_until;
 }
 
-bool Stragglers::hold_logs_up(const ClusterMap& map, const std::vector<const Report*>& reports) const {
-  if (count(map, reports).aside == 0) return false;
+bool Stragglers::hold_logs_up(const ClusterMap& map, const Roll& roll) const {
+  if (count(map, roll).aside == 0) return false;
   const Racks racks = racks_of(map);
-  const auto works = [&](MachineId id) {
-    return id < reports.size() && reports[id] != nullptr && is_in_service(map, id);
-  };
+  const auto works = [&](MachineId id) { return roll[id] != nullptr && is_in_service(map, id); };
   const Seats all(racks, works);
   const Seats left(
       racks, [&](MachineId id) { return works(id) && !(records_.contains(id) && records_.at(id).is_set_aside()); });
@@ -83,26 +81,25 @@ bool Stragglers::hold_logs_up(const ClusterMap& map, const std::vector<const Rep
   return (least_to_leave(map) > 2 && would_open(true)) || (racks.can_lose_one() && would_open(false));
 }
 
-bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Report*>& reports) {
+bool Stragglers::are_needed(const ClusterMap& map, const Roll& roll) {
   const Time now = loop_.now();
   const auto is_failing_over = [](const auto& run) {
     const auto is_closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
     return (run.second.halted && !run.second.ended()) || std::ranges::any_of(run.second.logs, is_closed);
   };
   if (std::ranges::none_of(map.runs, is_failing_over)) unstuck_at_ = now;
-  if (!most_are_starved(reports)) fed_at_ = now;
+  if (!most_are_starved(roll)) fed_at_ = now;
   const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
   const auto full =
-      std::ranges::count_if(reports, [](const Report* report) { return report != nullptr && report->disk_full; });
-  return hold_logs_up(map, reports) || now - unstuck_at_ > kLongestFailover || now - fed_at_ > kLongestBusySpell ||
-         (full > 0 && std::ranges::count_if(reports, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
+      std::ranges::count_if(roll, [](const Report* report) { return report != nullptr && report->disk_full; });
+  return hold_logs_up(map, roll) || now - unstuck_at_ > kLongestFailover || now - fed_at_ > kLongestBusySpell ||
+         (full > 0 && std::ranges::count_if(roll, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
 }
 
-Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const {
+Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const Roll& roll) const {
   Count count;
-  for (MachineId id = 0; id < reports.size(); ++id) {
-    if (reports[id] == nullptr || reports[id]->machine.cores == 0 || cluster.standing(id) != Standing::in_service)
-      continue;
+  for (MachineId id = 0; id < roll.size(); ++id) {
+    if (roll[id] == nullptr || roll[id]->machine.cores == 0 || cluster.standing(id) != Standing::in_service) continue;
     ++count.workers;
     const auto record = records_.find(id);
     if (record == records_.end() || !record->second.sentence) continue;
@@ -113,8 +110,8 @@ Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const std::vec
 }
 
 // Input survives two losses where it is coded, and otherwise one. A large cluster has mended those before the next.
-std::size_t Stragglers::room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const {
-  const auto [workers, aside, slow_disks] = count(map, reports);
+std::size_t Stragglers::room_to_set_aside(const ClusterMap& map, const Roll& roll) const {
+  const auto [workers, aside, slow_disks] = count(map, roll);
   const std::size_t most = workers <= least_to_leave(map)            ? 0
                            : Code::choose(true, workers).is_mirror() ? 1
                                                                      : 2 + workers / kMachinesPerStraggler;
@@ -130,7 +127,7 @@ bool Stragglers::make_room(Time now) {
   return true;
 }
 
-void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const std::vector<const Report*>& reports) {
+void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const Roll& roll) {
   const Time now = loop_.now();
   auto [id, symptom, percent_kept] = accusation;
   Record& record = records_[id];
@@ -139,32 +136,32 @@ void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const st
     return void(record.sentence->loses_heads = true);
   if (record.sentence) percent_kept = 0;  // Even what it was left with was too much.
   if (percent_kept == 100) {
-    const auto [workers, aside, slow_disks] = count(map, reports);
+    const auto [workers, aside, slow_disks] = count(map, roll);
     if (workers <= aside + slow_disks + least_to_leave(map) || slow_disks >= 2 + workers / kMachinesPerSlowDisk) return;
-  } else if (room_to_set_aside(map, reports) == 0 && !make_room(now)) {
+  } else if (room_to_set_aside(map, roll) == 0 && !make_room(now)) {
     return;
   }
   record.offences = static_cast<std::uint8_t>(std::min(record.offences + 1, 1 + kMostDoublings));
   const auto unix_s = static_cast<std::uint32_t>(loop_.unix_time() / 1s);
-  record.sentence = {reports[id]->machine.incarnation, symptom, percent_kept, record.offences, unix_s};
+  record.sentence = {roll[id]->machine.incarnation, symptom, percent_kept, record.offences, unix_s};
   record.rests_since = now;
   record.stood_still = false;
 }
 
-void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports, bool calling_roll) {
+void Stragglers::update(ClusterMap& map, Roll& roll, bool calling_roll) {
   const Time now = loop_.now();
   // Until all have called, the cluster seems smaller than it is.
-  const bool needed = (are_needed(map, reports) && !calling_roll) || map.phase != Phase::normal;
+  const bool needed = (are_needed(map, roll) && !calling_roll) || map.phase != Phase::normal;
   for (auto& [id, record] : records_) {
-    const bool is_gone = id >= reports.size() || reports[id] == nullptr;
+    const bool is_gone = roll[id] == nullptr;
     if (record.sentence && !is_silenced(id))
       std::tie(record.doubted, record.doubted_until) = std::pair(record.sentence->incarnation, now + kDoubtAfterRest);
-    if (!is_gone && reports[id]->machine.incarnation != record.doubted) record.doubted_until = {};
+    if (!is_gone && roll[id]->machine.incarnation != record.doubted) record.doubted_until = {};
     if (!record.sentence) continue;
-    const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
-    record.stood_still |= !is_gone && reports[id]->stall_ms >= kLongStallMs;
+    const bool restarted = !is_gone && roll[id]->machine.incarnation != record.sentence->incarnation;
+    record.stood_still |= !is_gone && roll[id]->stall_ms >= kLongStallMs;
     const bool has_rested =
-        now - record.rests_since >= record.rest() && (is_gone ? !is_silenced(id) : reports[id]->hears_coordinator);
+        now - record.rests_since >= record.rest() && (is_gone ? !is_silenced(id) : roll[id]->hears_coordinator);
     if (restarted) record.offences = 0;
     if (restarted || needed || has_rested) record.sentence.reset();
   }
@@ -173,14 +170,15 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
   });
 
   for (const Accusation& accusation : std::exchange(accusations_, {})) {
-    const bool is_heard = accusation.machine < reports.size() && reports[accusation.machine] != nullptr;
+    const bool is_heard = roll[accusation.machine] != nullptr;
     if (!needed && is_heard && (fed_at_ == now || accusation.symptom == Symptom::silence))
-      sentence(accusation, map, reports);
+      sentence(accusation, map, roll);
   }
 
   map.stragglers.clear();
   for (const auto& [id, record] : records_) {
     if (record.sentence && id < map.machines.size()) map.stragglers[id] = *record.sentence;
+    if (record.is_set_aside() && roll[id] != nullptr) roll.exclude(id, {Exclusion::Cause::straggler});
   }
 }
 

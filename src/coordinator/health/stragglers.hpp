@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.hpp"
-#include "cluster/report.hpp"
+#include "coordinator/health/roll.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
@@ -35,8 +35,8 @@ class Stragglers {
   void note_dead(MachineId id);
   bool is_doubted(MachineId id) const;
 
-  // Changes the map's stragglers. `reports` are by machine, and null for those that are down for other reasons.
-  void update(ClusterMap& map, const std::vector<const Report*>& reports, bool calling_roll);
+  // Changes the map's stragglers. Those that are set aside leave the roll.
+  void update(ClusterMap& map, Roll& roll, bool calling_roll);
 
  private:
   struct Record {
@@ -57,13 +57,13 @@ class Stragglers {
     std::size_t slow_disks = 0;  // or left out of logs.
   };
 
-  Count count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
+  Count count(const ClusterRecord& cluster, const Roll& roll) const;
   bool is_silenced(MachineId id) const;
   bool make_room(Time now);
-  void sentence(Accusation accusation, const ClusterMap& map, const std::vector<const Report*>& reports);
-  bool hold_logs_up(const ClusterMap& map, const std::vector<const Report*>& reports) const;
-  bool are_needed(const ClusterMap& map, const std::vector<const Report*>& reports);
-  std::size_t room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const;
+  void sentence(Accusation accusation, const ClusterMap& map, const Roll& roll);
+  bool hold_logs_up(const ClusterMap& map, const Roll& roll) const;
+  bool are_needed(const ClusterMap& map, const Roll& roll);
+  std::size_t room_to_set_aside(const ClusterMap& map, const Roll& roll) const;
 
   Loop& loop_;
   std::map<MachineId, Record> records_;

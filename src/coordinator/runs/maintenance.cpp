@@ -42,13 +42,14 @@ void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, con
 void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector) {
   const MachineId self = cluster.find_machine(cluster.coordinator.name);
   if (self == kNoMachine || self >= detector.listed()) return;
-  const bool is_set_aside = detector.partitions().set_aside().contains(self) || cluster.percent_kept(self) < 100;
+  const bool is_set_aside =
+      detector.roll().is_excluded_as(self, Exclusion::Cause::cut_off) || cluster.percent_kept(self) < 100;
   if (!detector.is_alive(self) && !is_set_aside) return;
   const bool is_hard_to_reach = detector.most_are_far(cluster);
   const auto fitness = [&](MachineId id) {
     if (is_hard_to_reach ? id == self : detector.is_far(id)) return 0;
     const bool dedicated = cluster.machines[id].cores == 0 && cluster.standing(id) == Standing::in_service;
-    if (!detector.is_alive(id) || detector.partitions().seems_deaf(id)) return 0;
+    if (!detector.is_alive(id) || detector.seems_deaf(id)) return 0;
     return dedicated && (id == self || detector.settled(id)) ? 2 : static_cast<int>(detector.takes_work(id));
   };
   MachineId best = self;

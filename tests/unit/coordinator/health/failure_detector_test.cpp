@@ -74,7 +74,7 @@ TEST_F(Roll, ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives) {
   go_on({5, 4});
   EXPECT_TRUE(map.machines[4].up);
   EXPECT_FALSE(map.machines[5].up || detector->takes_work(5));
-  EXPECT_THAT(detector->duplicates(), ElementsAre(testing::Pair(5, 4)));
+  EXPECT_EQ(detector->roll().exclusion(5), (Exclusion{Exclusion::Cause::duplicate, 4}));
   go_on({5});
   EXPECT_TRUE(map.machines[5].up);
   go_on({4, 5});

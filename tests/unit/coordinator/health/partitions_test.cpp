@@ -23,8 +23,9 @@ MachineId set_aside_when_only(MachineId has_it) {
 
   const ClusterMap map{{.machines = plan.machines}, {{plan.run, plan}}};
   Partitions partitions;
-  for (const Time now : {0s, 2s}) partitions.update(map, {&reports[0], &reports[1], &reports[2], &reports[3]}, now);
-  return partitions.set_aside().size() == 1 ? partitions.set_aside().begin()->first : kNoMachine;
+  Roll roll({&reports[0], &reports[1], &reports[2], &reports[3]});
+  for (const Time now : {0s, 2s}) partitions.update(map, roll, now);
+  return roll.present() == 3 ? std::ranges::find(roll, nullptr) - roll.begin() : kNoMachine;
 }
 
 TEST(Partitions, KeepTheMachineThatHasTheOnlyCopy) {
