@@ -46,7 +46,7 @@ class SnapshotFetches {
     ConnectionPtr connection;
     Time since{};
   };
-  static constexpr Duration kLongestIdle = 5s;
+  static constexpr Duration kLongestIdle = 120s;  // Longer than the time between two records.
 
   void keep(Incarnation source, ConnectionPtr connection) {
     if (!connection) return;

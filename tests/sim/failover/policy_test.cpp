@@ -215,9 +215,10 @@ TEST_P(Policy, ManySlowMachinesAreOverload) {
 
 TEST_P(Policy, OnlyTheCoordinatorIsDialledWhileNothingFails) {
   start();
+  run_for(10s);  // Until the first record has been copied.
   std::set<Address> dialled;
   world.fabric().route = [&](const Address& address, Lane) { return *dialled.insert(address).first; };
-  run_for(9s);
+  run_for(14s);
   world.fabric().route = nullptr;
   EXPECT_THAT(dialled, testing::ElementsAre(cluster.map().coordinator.address));
 }
