@@ -70,7 +70,7 @@ void LogSteering::renew(LogId log) {
   const LogLayout& layout = plan_.logs[log];
   if (layout.tail.state == TailState::open && !layout.tail.successor && ensembles_.can_open(layout) &&
       !reports_.calling_roll())
-    name_successor(log);
+    name_successor(log, kNoMachine);
 }
 
 void LogSteering::take_back(LogId log) {
