@@ -55,8 +55,8 @@ class RecentRecords {
     Buffers found;
     auto batch = std::ranges::upper_bound(batches_, wanted.first, {}, &Frames::end);
     if (batch == batches_.end() || batch->first > wanted.first) return found;
-    // A full batch's records are a little more than that, and its last few are not worth a message of their own.
-    const Round batch_end = std::min(batch->end(), wanted.first + batch->format.fit(kLogBatchBytes * 9 / 8));
+    // A writer's batch may be larger than that, and is not worth two messages.
+    const Round batch_end = std::min(batch->end(), wanted.first + batch->format.fit(2 * kLogBatchBytes));
     wanted.end = std::min(wanted.end, std::max(batch_end, wanted.first + batch->format.fit(kLogBatchBytes)));
     for (; batch != batches_.end() && !wanted.empty(); wanted.first = (batch++)->end()) {
       found.push_back(batch->format.slice(batch->records, wanted.first - batch->first, wanted.count()));

@@ -11,12 +11,11 @@ std::jthread start_thread(const char* name, Task body) {
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, &before);  // The thread inherits the mask, so there is no moment without it.
-  std::jthread thread([name, body = std::move(body)] {
+  const std::shared_ptr<sigset_t> restore(&before, [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); });
+  return std::jthread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
     body();
   });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return thread;
 }
 
 }  // namespace tidelock

@@ -17,7 +17,16 @@ void WorkerPool::enqueue(Job job) {
   const std::size_t wanted = std::min(busy_.size() + jobs_.size(), max_threads_);
   lock.unlock();
   changed_.notify_one();
-  if (threads_.size() < wanted) threads_.push_back(start_thread(name_, [this] { serve(); }));
+  if (threads_.size() >= wanted) return;
+  try {
+    threads_.push_back(start_thread(name_, [this] { serve(); }));
+  } catch (const std::system_error&) {  // The process may have no more. That should cost only time.
+    if (!threads_.empty()) return;
+    Job own = std::move(jobs_.back());
+    jobs_.pop_back();
+    own.work();
+    loop_.post([own = std::move(own)] { own.done(); });
+  }
 }
 
 Duration WorkerPool::longest_at_work() {

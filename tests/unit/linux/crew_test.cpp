@@ -43,6 +43,22 @@ TEST(Crew, RunsJobsSideBySideAndBringsTheirResultsToTheLoop) {
   EXPECT_THAT(results, testing::ElementsAre(2, 1));
 }
 
+TEST(Crew, AJobIsDoneEvenIfNoThreadCanBeStarted) {
+  pthread_attr_t usual;
+  pthread_attr_t absurd;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&absurd);
+  pthread_attr_setstacksize(&absurd, std::size_t{1} << 50);
+  pthread_setattr_default_np(&absurd);
+  EventLoop loop;
+  std::thread::id worker;
+  EXPECT_NO_THROW(loop.share([] { return std::this_thread::get_id(); }, [&](std::thread::id id) { worker = id; }));
+  pthread_setattr_default_np(&usual);
+  pthread_attr_destroy(&usual);
+  pthread_attr_destroy(&absurd);
+  EXPECT_TRUE(run_until(loop, [&] { return worker == std::this_thread::get_id(); }));
+}
+
 constexpr std::uint32_t kFrameBytes = 4096;
 constexpr Round kRounds = 6000;
 constexpr Code kCode{.k = 2, .w = 4, .n = 5};
