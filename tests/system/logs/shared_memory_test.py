@@ -34,8 +34,8 @@ class SharedMemory(unittest.TestCase):
         self.sent = 0
 
     def start_sender(self, first, *prefix):
-        self.sender = subprocess.Popen([*prefix, PROGRAM, "feed", "--dir", self.cluster.dir, "dish", "--from", str(first)], stdin=subprocess.PIPE,
-                                       stdout=subprocess.DEVNULL)
+        self.sender = subprocess.Popen([*prefix, PROGRAM, "feed", "--dir", self.cluster.dir, "dish", f"--from={first}"],
+                                       stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
         self.addCleanup(self.sender.communicate)
         self.addCleanup(self.sender.kill)
         self.sent = first
@@ -46,17 +46,21 @@ class SharedMemory(unittest.TestCase):
         self.sent += ROUNDS
 
     def head_once_all_is_logged(self):
-        status = self.cluster.wait_until(lambda status: status["inputs"][0]["acked"] >= self.sent and status["inputs"][0]["open"])
+        status = self.cluster.wait_until(lambda now: (dish := now["inputs"][0])["acked"] >= self.sent and dish["open"])
         return named(status["machines"], status["inputs"][0]["machines"][0])["pid"]
 
     def head_that_shares(self):
-        return eventually(lambda: regions(head := self.head_once_all_is_logged()) & regions(self.sender.pid) and head, ignoring=OSError)
+        def look():
+            head = self.head_once_all_is_logged()
+            return regions(head) & regions(self.sender.pid) and head
+        return eventually(look, ignoring=OSError)
 
     def check_log(self):
         self.sender.communicate(timeout=PATIENCE_S)
         self.assertEqual(self.sender.returncode, 0)
         self.head_once_all_is_logged()
-        self.assertTrue(tidelock("read", "--dir", self.cluster.dir, "--feed", "dish", "--to", self.sent) == FRAMES[:self.sent * FRAME])
+        logged = tidelock("read", "--dir", self.cluster.dir, "--feed", "dish", "--to", self.sent)
+        self.assertTrue(logged == FRAMES[:self.sent * FRAME])
 
     def test_a_head_that_is_frozen_or_killed_with_frames_in_hand_costs_none(self):
         self.start_sender(0)
