@@ -19,3 +19,10 @@ Each remedy was then tried there by itself, but for the two that change a report
 
 **Afterwards,** one fresh seed of 8,800 failed. Two outputs had lost rounds, and input between them was lost too, so each needed a replay from a checkpoint of its own. The second never began, since only a change to an output's own list of rounds was looked at.
 `TwoOutputsAreMendedFromACheckpointEach` shows it. Our first guess, that the later checkpoint was barred, changed nothing.
+
+**Later fresh seeds** found two more, in 10,000.
+
+| what happened | the remedy | the test |
+|---|---|---|
+| A rack was away, and had the only sound shards of a few rounds. So no copy of that segment could be completed, and its other rounds were never given the second shards with which they outlast another rack. | Such a hole counts as one that is lost does. | `ARoundThatOnlyAnAbsentOneHasLeavesNoOtherRoundToASingleRack` |
+| A source with no standby died on a machine that was cut off from etcd for good. Its successor is a client, and could not find the log. | None yet: [766](../bugs/766-machine-cut-off-from-etcd-stays-down.md). | |

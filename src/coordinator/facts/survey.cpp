@@ -26,9 +26,11 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
 
   std::vector<Holder> done;
   std::vector<Holder> fetching;
+  bool is_loading = false;
   for (const Holder& holder : segment.holders) {
     const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
     all_answered &= copy != nullptr;
+    is_loading |= copy == nullptr && plan.machines[holder.machine].up;
     if (copy != nullptr) coverage.add(holder.shard, *copy);
     if (reports.is_leaving(holder.machine) || !is_wanted_kind(holder)) continue;
     if (copy != nullptr && copy->covers(kept)) {
@@ -41,9 +43,11 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   for (const Holder& holder : fetching) {
     if (!repeats(holder, able)) able.push_back(holder);
   }
-  // No copy is ever complete where a round is lost, and the other rounds still have to outlast a rack.
-  if (!wants_wholes && racks_->can_lose_one())
-    find_seconds(code, plan.logs[log].lost.overlaps(rounds) ? able : complete, done, fetching);
+  if (wants_wholes || !racks_->can_lose_one()) return;
+  // No copy is ever complete where a round is lost, or only on machines that are down. The other rounds still have to
+  // outlast a rack.
+  const bool has_a_hole = complete.size() < code.k && !is_loading && !coverage.readable().covers(kept);
+  find_seconds(code, has_a_hole || plan.logs[log].lost.overlaps(rounds) ? able : complete, done, fetching);
 }
 
 void Survey::find_seconds(Code code, std::span<const Holder> firsts, const std::vector<Holder>& done,

@@ -129,6 +129,28 @@ TEST_F(InRacks, ARunThatIsClosedIsSpreadWhenAThirdJoins) {
   EXPECT_TRUE(input_of("pair") == frames({0, fed}, 'c'));
 }
 
+// No copy of that segment can be completed, but nothing of it is known to be lost either.
+TEST_F(InRacks, ARoundThatOnlyAnAbsentOneHasLeavesNoOtherRoundToASingleRack) {
+  start_on("aaabccc");
+  order(Verb::stop, "pair");
+  world.run_for(3s);
+  const Segment before = log(kFeed).sealed.back();
+  cut_all_power();
+  for (std::size_t i = 0; i < racks.find('c'); ++i) {
+    Drive& drive = cluster.machines()[i].computer().drive();
+    for (Shard shard = 1; shard <= before.code.n; ++shard) {
+      const LogFileName name{kFeed, before.epoch, before.rounds.first, shard, before.code.k};
+      const std::string path = name.path(cluster.plan().run);
+      if (drive.visible(path)) drive.flip_bit(path, 0);
+    }
+    cluster.machines()[i].start();
+  }
+  world.run_for(60s);
+  ASSERT_THAT(status().problems, Contains(HasSubstr("has no copy of round")));
+  const auto is_in_b = [&](const Holder& holder) { return racks[holder.machine] == 'b'; };
+  EXPECT_GE(std::ranges::count_if(log(kFeed).sealed.back().holders, is_in_b), before.code.k);
+}
+
 TEST_F(InRacks, OneAloneAcknowledgesNothingUntilTheOthersAreForgotten) {
   start_on("aaaaabc");
   switch_off('b');
