@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What users wait for once a run has ended: reading it, auditing it, and repairing a lost disk."""
+"""What users wait for once a run has ended: reading it, auditing and replaying it, and repairing a lost disk."""
 import argparse
 import contextlib
 import hashlib
@@ -66,6 +66,10 @@ def main() -> None:
                 time.sleep(0.02)
         right = graph.right_digest("out", options.rounds)
         if digest(cluster, "--feed", "feed0") != fed or digest(cluster, "out") != right:
+            raise RuntimeError("WRONG BYTES")
+        with timed(cluster, "replay", (options.feeds + 1) * size):
+            cluster.call("replay", "--run", "night", "--name", "again")
+        if digest(cluster, "--run", "again", "out") != right:
             raise RuntimeError("WRONG BYTES")
     print("all bytes right")
 
