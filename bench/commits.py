@@ -11,6 +11,7 @@ from pathlib import Path
 from harness import Cluster, Graph, Observation
 
 WRITING_THREADS = ("disk-write", "disk-group", "disk-empty", "iou-wrk")  # The last three are an experiment's.
+BUCKET = re.compile(r'ack_latency_seconds_bucket.*le="([^"]+)".* (\S+)')
 
 
 def graph_of(feeds: int) -> Graph:
@@ -18,7 +19,8 @@ def graph_of(feeds: int) -> Graph:
     for feed in range(feeds):
         text += (f'[[node]]\nname = "feed{feed}"\nstage = "input"\n'
                  f'[[node]]\nname = "mix{feed}"\nstage = "mix"\nparams = {{ seed = {feed} }}\n'
-                 f'[[link]]\nfrom = "feed{feed}"\nto = "mix{feed}"\n[[link]]\nfrom = "mix{feed}"\nto = "sum"\nframe = 64\n')
+                 f'[[link]]\nfrom = "feed{feed}"\nto = "mix{feed}"\n'
+                 f'[[link]]\nfrom = "mix{feed}"\nto = "sum"\nframe = 64\n')
     text += '[[node]]\nname = "sum"\nstage = "mix"\nparams = { seed = 1 }\n'
     return Graph(text + '[[output]]\nname = "out"\nfrom = "sum"\nframe = 64\n')
 
@@ -35,7 +37,7 @@ def totals(cluster: Cluster) -> collections.Counter:
                 found["writing" if (thread / "comm").read_text().startswith(WRITING_THREADS) else "rest"] += cpu_s
         page = re.search(r"http://\S+", (cluster.root / f"{name}.log").read_text())[0]
         with urllib.request.urlopen(page + "/metrics") as metrics:
-            for bound, frames in re.findall(r'ack_latency_seconds_bucket.*le="([^"]+)".* (\S+)', metrics.read().decode()):
+            for bound, frames in BUCKET.findall(metrics.read().decode()):
                 found[float(bound)] += float(frames)
     return found
 
@@ -55,8 +57,9 @@ def main() -> None:
         run.finish()
     each = options.machines * used["seconds"]
     within = ", ".join(f"{used[ms / 1e3] / used[float('inf')]:.1%} in {ms} ms" for ms in (5, 10, 20, 50))
-    print(f"{5 * options.rate / used['seconds']:.0f} rounds/s; a machine writes {used['bytes'] / each / 1e6:.0f} MB/s on "
-          f"{used['writing'] / each:.3f} cores, and its agent takes {used['rest'] / each:.3f} more; synced: {within}; all bytes right")
+    print(f"{5 * options.rate / used['seconds']:.0f} rounds/s; a machine writes {used['bytes'] / each / 1e6:.0f} MB/s "
+          f"on {used['writing'] / each:.3f} cores, and its agent takes {used['rest'] / each:.3f} more; "
+          f"synced: {within}; all bytes right")
 
 
 if __name__ == "__main__":
