@@ -25,17 +25,17 @@ def graph_of(feeds: int) -> Graph:
     return Graph(text + '[[output]]\nname = "out"\nfrom = "sum"\nframe = 64\n')
 
 
-def totals(cluster: Cluster) -> collections.Counter:
+def totals(cluster: Cluster) -> dict[str | float, float]:
     """Of all agents so far. Under each bound in seconds are the frames that were acknowledged within it."""
-    found = collections.Counter(seconds=time.monotonic())
+    found: dict[str | float, float] = collections.defaultdict(float, {"seconds": time.monotonic()})
     for name in cluster.machines:
         agent = Path(f"/proc/{cluster.groups[name].pid}")
-        found["bytes"] += int(re.search(r"\nwrite_bytes: (\d+)", (agent / "io").read_text())[1])
+        found["bytes"] += int(re.findall(r"\nwrite_bytes: (\d+)", (agent / "io").read_text())[0])
         for thread in agent.glob("task/*"):
             with contextlib.suppress(OSError):
                 cpu_s = int((thread / "schedstat").read_text().split()[0]) / 1e9
                 found["writing" if (thread / "comm").read_text().startswith(WRITING_THREADS) else "rest"] += cpu_s
-        page = re.search(r"http://\S+", (cluster.root / f"{name}.log").read_text())[0]
+        page = re.findall(r"http://\S+", (cluster.root / f"{name}.log").read_text())[0]
         with urllib.request.urlopen(page + "/metrics") as metrics:
             for bound, frames in BUCKET.findall(metrics.read().decode()):
                 found[float(bound)] += float(frames)
@@ -53,7 +53,7 @@ def main() -> None:
         run.reader.wait_for(2 * options.rate)
         before = totals(cluster)
         run.reader.wait_for(7 * options.rate)
-        used = totals(cluster) - before
+        used = {key: total - before[key] for key, total in totals(cluster).items()}
         run.finish()
     each = options.machines * used["seconds"]
     within = ", ".join(f"{used[ms / 1e3] / used[float('inf')]:.1%} in {ms} ms" for ms in (5, 10, 20, 50))
