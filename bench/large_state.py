@@ -9,7 +9,6 @@ import os
 import random
 import signal
 import socket
-import threading
 import time
 from pathlib import Path
 
@@ -99,39 +98,33 @@ def measure_calm(cluster, run, pool, options):
           f"the checkpoint is {(status['nodes'][1]['round'] - status['checkpoint']) / options.rate:.1f} s old")
 
 
-def phases(timeline):
-    """Of the last rewind in a node's timeline: how long it stood still, how far it went back, and how long it replayed."""
-    drops = [i for i in range(1, len(timeline)) if timeline[i][1] < timeline[i - 1][1]]
-    if not drops:
-        return "no rewind"
-    stopped_at, front = timeline[drops[-1] - 1]
-    replay = timeline[drops[-1]:]
-    moving_at = next(at for at, round_ in replay if round_ > replay[0][1] + 100)
-    back_at = next(at for at, round_ in replay if round_ > front)
-    return (f"{(moving_at - stopped_at) * 1e3:4.0f} ms to restore, "
-            f"{(back_at - moving_at) * 1e3:4.0f} ms to replay {front - replay[0][1]} rounds")
+def phases(events: list[dict], since_ms: float) -> str:
+    """By the coordinator's events: when nodes were sent back, and when they were last back where they had been."""
+    def times(words: str) -> list[int]:
+        return [round(event["unix_ms"] - since_ms) for event in events if event["unix_ms"] >= since_ms and words in event["text"]]
+
+    return f"rewinds at {times('rewinds to')} ms, back at {times('back where it was')} ms"
 
 
 def measure_recovery(cluster, run, options, what, fault):
-    timeline, done = [], threading.Event()
-    rounds = watch_rounds(cluster.status()["nodes"][-1]["pid"], lambda: not done.is_set())
-    watcher = threading.Thread(target=timeline.extend, args=(rounds,), daemon=True)
-    watcher.start()
     time.sleep(random.uniform(0.1, 1.1))
-    start = time.monotonic()
+    start, start_ms = time.monotonic(), time.time() * 1e3
     fault()
     time.sleep(options.apart_s)
     run.reader.wait_for(run.reader.seen() + 1)
-    done.set()
-    watcher.join()
     gap = longest_gap(run.reader.arrivals, start)
-    print(f"{what:16} output paused for {gap * 1e3:4.0f} ms: {phases(timeline)}", flush=True)
+    print(f"{what:17} output paused for {gap * 1e3:4.0f} ms: {phases(cluster.status()['events'], start_ms)}", flush=True)
     return gap
 
 
 def measure_recoveries(cluster, run, options):
     def kill_node():
         os.kill(cluster.status()["nodes"][random.randint(1, len(LARGE))]["pid"], signal.SIGKILL)
+
+    def kill_two_nodes() -> None:
+        for node in random.sample(cluster.status()["nodes"][1:-1], 2):
+            os.kill(node["pid"], signal.SIGKILL)
+            time.sleep(0.15)
 
     def replace(name):
         if name in cluster.groups:
@@ -141,7 +134,7 @@ def measure_recoveries(cluster, run, options):
     gaps = []
     for _ in range(options.repeats):
         one, other = random.sample(cluster.machines[1:], 2)
-        for what, fault in [("node killed", kill_node),
+        for what, fault in [("node killed", kill_node), ("two, 150 ms apart", kill_two_nodes),
                             ("machine killed", lambda: cluster.kill(one)), ("it returns", lambda: replace(one)),
                             ("machine frozen", lambda: cluster.signal(other, signal.SIGSTOP)), ("it restarts", lambda: replace(other))]:
             gaps.append(measure_recovery(cluster, run, options, what, fault))
@@ -159,7 +152,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=1)
     options = parser.parse_args()
     random.seed(SEED)
-    seconds = 4 + options.seconds + options.repeats * 5 * (options.apart_s + 1.1)
+    seconds = 4 + options.seconds + options.repeats * 6 * (options.apart_s + 1.1)
     with multiprocessing.Pool(options.machines + 1) as pool, Cluster(options.machines) as cluster:
         run = Observation(cluster, chain(options), int(seconds * options.rate), rate=options.rate)
         run.reader.wait_for(2 * options.rate)

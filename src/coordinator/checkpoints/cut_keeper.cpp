@@ -406,16 +406,18 @@ void CutKeeper::thin(Part& part, const Start& start, Round front) {
   std::vector<Round> cuts;
   Round newest = 0;
   for (const auto& [cut, copies] : part.cuts) {
-    const bool is_in_use =
-        cut == part.usable || cut == directive.saving || cut == directive.take || (start.restoring && cut == start.cut);
-    if (!directive.is_pending(cut) || is_in_use || std::ranges::all_of(copies, is_on_a_disk)) continue;
+    if (!directive.is_pending(cut) || std::ranges::all_of(copies, is_on_a_disk)) continue;
     cuts.push_back(cut);
     if (cut <= front) newest = cut;
   }
   if (cuts.size() <= directive.most_pending) return;
-  const auto worth = [&](Round cut) { return std::tuple(cut == newest, cut <= front, std::countr_zero(cut), cut); };
+  const auto is_needed = [&](Round cut) {
+    return cut == newest || cut == part.usable || cut == directive.take || (start.restoring && cut == start.cut);
+  };
+  const auto worth = [&](Round cut) { return std::tuple(is_needed(cut), cut <= front, std::countr_zero(cut), cut); };
   std::ranges::sort(cuts, {}, worth);
   cuts.resize(cuts.size() - directive.most_pending);
+  std::erase_if(cuts, is_needed);
   directive.thinned = std::move(cuts);
 }
 
