@@ -40,7 +40,9 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
     session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
   });
   sessions_.on_close = [this](const Session& session) {
-    if (session.machine) state_.detector.hung_up(session.machine->name, session.machine->incarnation);
+    if (!session.machine) return;
+    state_.detector.hung_up(session.machine->name, session.machine->incarnation);
+    call_back(*session.machine);
   };
   state_.history.note_takeover(map());
   follow_runs();
@@ -118,6 +120,18 @@ void Coordinator::hear(Session& session, Report report) {
   session.machine = machine;
   session.owed_directive = true;
   send_map(session);
+}
+
+// An agent whose connection was only reset is given time to dial again. One that has died need not be.
+void Coordinator::call_back(const Machine& machine) {
+  if (calls_back_.contains(machine.name)) return;
+  Connection& call = *(calls_back_[machine.name] = network_.dial(machine.address, Lane::echo));
+  call.on_message = [](const Message&) { well_formed(false, "an answer to nothing"); };
+  call.on_close = [this, name = machine.name](const std::string&) {
+    state_.detector.refused(name);
+    loop_.after(map().report_period(), life_.guard([this] { step_soon(); }));
+  };
+  loop_.after(3 * map().report_period(), life_.guard([this, name = machine.name] { calls_back_.erase(name); }));
 }
 
 void Coordinator::send_map(Session& session) {

@@ -43,6 +43,7 @@ class Coordinator {
   bool is_overtaken(const Request& request);
   Answer plan_for(const Request& request) const;
   void hear(Session& session, Report report);
+  void call_back(const Machine& machine);
   void send_map(Session& session);
   void follow_runs();
   void step_soon();
@@ -71,7 +72,8 @@ class Coordinator {
   Incarnation self_;
   ClusterState state_;
   Sessions<Session> sessions_;
-  std::map<std::uint64_t, std::uint32_t> resends_;  // By call, of the orders that had to be sent again.
+  std::map<std::uint64_t, std::uint32_t> resends_;   // By call, of the orders that had to be sent again.
+  std::map<std::string, ConnectionPtr> calls_back_;  // By machine, for a moment after it has hung up.
   MapPatches patches_;
   Position expected_;  // The map that the index is known to go with.
   bool proposing_ = false;

@@ -30,6 +30,15 @@ void keep_the_telling(std::vector<TrunkLag>& trunks) {
   trunks.resize(std::min(trunks.size(), kMost));
 }
 
+bool coordinator_shares_a_graph(const ClusterMap& map) {
+  const MachineId coordinator = map.find_machine(map.coordinator.name);
+  return std::ranges::any_of(map.runs, [&](const auto& run) {
+    const Plan& plan = run.second;
+    const std::size_t its_nodes = std::ranges::count(plan.placement, coordinator);
+    return plan.computes() && its_nodes > 0 && its_nodes < plan.placement.size();
+  });
+}
+
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
@@ -48,6 +57,7 @@ CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& stor
 void CoordinatorSession::on_new_map() {
   ticker_.set_period(follower_.map().report_period());
   hidden_ = patience_with(follower_.map(), follower_.map().find_machine(follower_.map().coordinator.name));
+  holds_up_a_graph_ = coordinator_shares_a_graph(follower_.map());
   is_store_live_ |= followed_ != 0 || follower_.map().coordinator.incarnation == self_.incarnation;
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
@@ -207,7 +217,7 @@ void CoordinatorSession::poll_map() {
 // A graph that waits for the coordinator's machine cannot wait long for a successor, and gives a second sign of its
 // death.
 Duration CoordinatorSession::patience() const {
-  if (trunk_ && hung_up_) return kPulsePatienceIfGone;
+  if (hung_up_ && holds_up_a_graph_) return kPulsePatienceIfGone;
   const Duration most = kPulsePatience + (hung_up_ ? 0ms : grace());
   return std::max(hung_up_ ? 0ms : hidden_, trunk_ && trunk_->silent ? std::min(tolerance_, most) : most);
 }

@@ -61,7 +61,8 @@ class CoordinatorSession {
   bool hung_up_ = false;
   std::optional<TrunkLag> trunk_;  // To the coordinator's machine.
   Duration tolerance_ = kNever;
-  Duration hidden_{};  // The patience that deep links allow with the coordinator's machine.
+  bool holds_up_a_graph_ = false;  // The coordinator's machine runs some of its nodes, and others the rest.
+  Duration hidden_{};              // The patience that deep links allow with the coordinator's machine.
   bool store_was_silent_ = false;
   FadingPeak stall_s_{2s};
   Time ticked_at_;

@@ -85,6 +85,11 @@ void FailureDetector::hung_up(const std::string& name, Incarnation incarnation) 
   if (member.report.machine.incarnation == incarnation) member.hung_up_at = loop_.now();
 }
 
+void FailureDetector::refused(const std::string& name) {
+  std::optional<Time>& since = members_.at(name).hung_up_at;
+  if (since) since = std::min(*since, loop_.now() + report_period_ - moment());
+}
+
 // If this process was the one that stood still, the others' reports are waiting in its sockets.
 void FailureDetector::allow_for_own_pause() {
   const Duration pause = loop_.now() - std::exchange(updated_at_, loop_.now());

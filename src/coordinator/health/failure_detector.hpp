@@ -28,6 +28,8 @@ class FailureDetector {
   // False if another live agent has that name.
   bool hear(Report report);
   void hung_up(const std::string& name, Incarnation incarnation);
+  // Nothing listens at its address either. It has one report period left, in which others that died with it are missed.
+  void refused(const std::string& name);
 
   // Brings the map's machines up to date, and says which of them have lost their processes.
   std::vector<MachineId> update(ClusterMap& cluster);
