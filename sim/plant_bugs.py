@@ -89,6 +89,10 @@ BUGS = {
         "coordinator/nodes/survivors.cpp", "std::ranges::all_of(spec.outputs, is_saved) && ", ""),
     "let a restarted writer outrun a reader that is behind": (
         "agent/cell/wiring.cpp", "placed.read - placed.unread", "placed.read"),
+    "start a cell at a cut of which it has no snapshot": (
+        "coordinator/nodes/survivors.cpp", "std::ranges::any_of(cuts.sources(node, cut), is_at_hand)", "true"),
+    "read a closed feed beyond its commit mark": (
+        "coordinator/runs/open_run.cpp", "std::max(ends[feed], holding->committed)", "std::max(ends[feed], holding->synced_end)"),
     "forget that a cell broke as it was kept": (
         "agent/cell/runner.cpp", "!data_path_ || broken_ >= began_", "!data_path_"),
 }

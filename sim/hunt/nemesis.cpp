@@ -27,6 +27,7 @@ void Nemesis::choose_kinds() {
   const double share = random_.chance(0.5) ? 0.2 : 0.6;
   while (kinds_.empty()) {
     add_some(share, {{"kill a node", &Nemesis::kill_node},
+                     {"lose a history", &Nemesis::lose_history},
                      {"pause a node", &Nemesis::pause_node},
                      {"change a speed", &Nemesis::change_speed},
                      {"reset connections", &Nemesis::reset_connections},
@@ -37,6 +38,7 @@ void Nemesis::choose_kinds() {
     add_some(share, {{"kill an agent", &Nemesis::kill_agent},
                      {"cut the power", &Nemesis::cut_power},
                      {"pause a computer", &Nemesis::pause_computer},
+                     {"raise a zombie", &Nemesis::raise_zombie},
                      {"restart all", &Nemesis::restart_everything},
                      {"cut a path", &Nemesis::cut_path},
                      {"isolate", &Nemesis::isolate},

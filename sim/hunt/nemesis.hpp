@@ -54,6 +54,11 @@ class Nemesis : public Outages {
   std::string drain();
   std::string rebalance();
 
+  void after_next_generation(Task then);
+  void await_generation(Generation generation, Time until, Task then);
+  std::string raise_zombie();
+  std::string lose_history();
+
   std::vector<SimMachine*> any_rack();
   std::string destroy(const std::vector<SimMachine*>& rack, bool for_good);
   std::string cut_rack_power();

@@ -82,6 +82,7 @@ class Trial {
     if (plan().generation != before.generation) {
       referee_->note_generation();
       tally_["generations that kept some cells"] += plan().has_kept_cells() ? 1 : 0;
+      tally_["generations that began ahead of a kept reader"] += plan().passed != plan().cuts ? 1 : 0;
     }
     if (nemesis_) nemesis_->on_new_plan();
     clients_->on_new_plan();

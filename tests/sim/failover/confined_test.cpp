@@ -93,5 +93,72 @@ TEST_F(Confined, AWriterWithNoHistoryGoesBackWithItsReader) {
   EXPECT_LT(array.longest_gap / 1ms, 50);
 }
 
+// The writer is alone on m1, and its reader is a delay further from each cut.
+struct LoneWriter : testing::Test {
+  static constexpr NodeId kWriter = 0;
+
+  LoneWriter() {
+    cluster.add_machines(1);
+    world.run_for(100ms);
+    cluster.add_machines(4);
+    const Graph graph = parse_graph(R"(
+      name = "pair"
+      defaults = { frame = 16, delay = 2048, bound = 4096 }
+      node = [{ name = "dish", stage = "noise", params = { seed = 1 }, machine = "m1" },
+              { name = "sum", stage = "mix", params = { seed = 2 }, machine = "m2" }]
+      link = [{ from = "dish", to = "sum" }]
+      output = [{ name = "out", from = "sum" }])",
+                                    "pair.toml", cluster.workload().catalog);
+    cluster.workload().on_turn = [this](NodeId node, const Assignment&, Round round) {
+      if (node == kWriter) written = round;
+    };
+    EXPECT_TRUE(cluster.submit(graph, {.clock = {.rate = kRate}, .machines = 5, .stride = 200}));
+    world.run_for(5s);
+  }
+  Computer& computer(const char* name) { return cluster.machine(name).computer(); }
+  Round next_cut() {
+    EXPECT_TRUE(world.run_until([&] { return cluster.plan().generation == 2; }, world.now() + 3s));
+    return cluster.plan().cuts[0];
+  }
+
+  World world{1, Weather{}};
+  Narrator narrator{world, false};
+  SimCluster cluster{world};
+  Round written = 0;
+};
+
+TEST_F(LoneWriter, GoesBackOnlyAMoment) {
+  const Round before = written;
+  computer("m1").kill_all();
+  EXPECT_GT(next_cut() + 400, before);
+}
+
+TEST_F(LoneWriter, IsReplacedAtOnceWhenNothingListensOnItsMachine) {
+  const Time began = world.now();
+  computer("m1").kill_all();
+  next_cut();
+  EXPECT_LT((world.now() - began) / 1ms, 60);
+}
+
+TEST_F(LoneWriter, GoesBackToWhatItsReaderHasReceived) {
+  const Round before = written;
+  world.fabric().cut_one_way(computer("m1"), computer("m2"));
+  world.run_for(500ms);
+  cluster.node_process(kWriter)->kill();
+  EXPECT_LE(next_cut(), before);
+  world.fabric().heal_all();
+  world.run_for(3s);
+  EXPECT_EQ(cluster.plan().generation, 2U);
+}
+
+TEST_F(LoneWriter, GoesBackForTheRecordsThatWereLostWithItsMachine) {
+  computer("m1").drive().hang(Drive::Hang::writes);
+  world.run_for(700ms);
+  const Round before = written;
+  computer("m1").cut_power();
+  world.run_for(6s);
+  EXPECT_TRUE(cluster.status().value().kept.stretches.covers(Rounds{1, before / 200 + 2}));
+}
+
 }  // namespace
 }  // namespace tidelock::sim::deep
