@@ -406,7 +406,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [791: commands waited for a cluster that the earlier release was still running](bugs/791-earlier-release-still-runs.md)
 - [792: Machines that are cut off with a whole graph can save more than the rest know of](bugs/792-cut-off-machines-save-beyond-the-ceiling.md)
 - [793: After a power cut a feed may wait for machines that stay off](bugs/793-feed-waits-after-a-power-cut.md) **(open)**
-- [794: A plain `read` that is cut off from a log's head cannot end](bugs/794-read-cut-off-from-the-head.md) **(open)**
+- [794: A plain `read` that was cut off from a log's head could not end](bugs/794-read-cut-off-from-the-head.md)
 - [795: While old output is computed again, no new output is](bugs/795-old-output-holds-up-new.md) **(open)**
 - [796: `--other-code` forgot the orders that a correlator's replay had been handed](bugs/796-other-code-forgets-a-replays-orders.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bugs/800-attendant-forgets-the-dead.md)

@@ -64,6 +64,9 @@ void LogReader::ask_end(std::function<void(std::optional<End>)> done) {
   const Tail& tail = layout().tail;
   // The plan has an idle log's end, but a machine must confirm it, or a restored etcd could pass part off as the whole.
   std::vector sources{tail.head()};
+  const std::vector<Member>& members = tail.ensemble.members;
+  if (tail.state == TailState::open && unanswered_ % 2 == 1 && members.size() > 1)
+    sources = {members[1 + unanswered_ / 2 % (members.size() - 1)].machine};
   const std::vector<Machine>& machines = access_.directory.machines;
   for (MachineId id = 0; tail.state == TailState::idle && id < machines.size() && sources.size() < kMostAsked; ++id) {
     if (machines[id].up) sources.push_back(id);
@@ -72,6 +75,7 @@ void LogReader::ask_end(std::function<void(std::optional<End>)> done) {
       {access_.directory.run, log_, tail.epoch, {}, true}, sources,
       [this, sure = layout().least_sure_end(), done = std::move(done)](const Fetched& answer, const Frames&) {
         note_committed(answer.committed);
+        unanswered_ = answer.from_head ? 0 : unanswered_ + 1;
         const bool known = answer.from_head && answer.committed >= sure;
         done(known ? std::optional(End{answer.committed, answer.last}) : std::nullopt);
       });

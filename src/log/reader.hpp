@@ -18,6 +18,7 @@ class LogReader {
     bool last = false;  // The log is idle, and will not grow unless it is opened again.
   };
   // Asks the head how much is committed. Gives nothing if there is no head just now, or the log is catching up.
+  // While the head does not answer, every other question goes by way of another member.
   void ask_end(std::function<void(std::optional<End>)> done);
   // Lets it read that far even while the log has no head.
   void note_committed(Round end);
@@ -40,6 +41,7 @@ class LogReader {
   Gatherer gatherer_;
   Round committed_ = 0;
   bool has_followed_ = false;
+  std::size_t unanswered_ = 0;  // Questions for the end, in a row.
   Rounds wanted_;
   std::function<void(Frames)> done_;
   Lifetime life_;

@@ -124,6 +124,12 @@ void LogService::lead_to_head(Session& session, const Detour& detour) {
   };
 }
 
+// For a reader that the head does not answer. An epoch has only one head, so the question is passed on only once.
+void LogService::ask_head(Session& session, const Fetch& request, MachineId head) {
+  if (!session.asker) session.asker = std::make_unique<Fetcher>(host_.access);
+  session.asker->fetch(request, {head}, [&session](const Fetched& answer, const Frames&) { session.reply(answer); });
+}
+
 // What does not fit is dropped, and will be asked for again.
 void LogService::pass_on(Session& session, const Message& message) {
   const auto mend = expect<Mend>(message);
@@ -149,6 +155,10 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait, bo
     if (tail.is_final() && tail.epoch == request.epoch && request.rounds.empty()) {
       return session.reply({.from_head = true, .committed = tail.first, .last = true});
     }
+    const bool asks_for_end = request.follow && request.rounds.empty() && request.shard == kWhole;
+    if (asks_for_end && tail.epoch == request.epoch && tail.state == TailState::open &&
+        tail.head() != host_.access.self)
+      return ask_head(session, request, tail.head());
   }
   HeldLog* held = find(request.run, request.log);
   if (held == nullptr) return session.reply({});

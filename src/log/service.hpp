@@ -46,7 +46,8 @@ class LogService {
  private:
   struct Session {
     ConnectionPtr connection;
-    ConnectionPtr head;  // For a writer on a detour.
+    ConnectionPtr head;              // For a writer on a detour.
+    std::unique_ptr<Fetcher> asker;  // For a reader on one.
     Incarnation head_is = 0;
     std::optional<std::pair<LogId, bool>> mends;  // For a source: its feed, and whether it stands by.
     Lifetime request;
@@ -57,6 +58,7 @@ class LogService {
 
   HeldLog* find(RunId run, LogId log);
   void receive(Session& session, const Message& message);
+  void ask_head(Session& session, const Fetch& request, MachineId head);
   void lead_to_head(Session& session, const Detour& detour);
   void pass_on(Session& session, const Message& message);
   void serve(Session& session, const Fetch& request, bool may_wait, bool has_turn = false);

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """checker/promises/PROMISES.md, P1 and B15: failures are mended with no operator, and the system carries on rather than wait.
 
-A client reaches every machine but a log's head, and the machines reach each other. A plain `read` cannot learn where the log ends, and exits 1 after some minutes."""
+A client reaches every machine but a log's head, and the machines reach each other. A plain `read` could not learn where the log ends, and exited 1 after some minutes."""
 # Bug: 794
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
