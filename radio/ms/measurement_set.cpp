@@ -35,10 +35,13 @@ std::unique_ptr<MS> create(const std::string& path, ssize_t products, ssize_t ch
 
   casacore::SetupNewTable setup(path, columns, casacore::Table::NewNoReplace);
   setup.bindAll(casacore::StandardStMan(256 * 1024));
-  for (const std::string column : {"DATA", "WEIGHT_SPECTRUM", "FLAG"}) {
-    setup.bindColumn(column,
-                     casacore::TiledColumnStMan("Tiled" + column, IPosition{products, channels, 32768 / channels}));
-  }
+  // Tiled columns take all of an integration's rows at once, and the others one at a time.
+  const auto tile = [&](const std::string& column, const IPosition& cell, ssize_t rows) {
+    setup.bindColumn(column, casacore::TiledColumnStMan("Tiled" + column, cell.concatenate(IPosition{rows})));
+  };
+  for (const char* column : {"DATA", "WEIGHT_SPECTRUM", "FLAG"}) tile(column, shape, 32768 / channels);
+  for (const char* column : {"WEIGHT", "SIGMA"}) tile(column, IPosition{products}, 8192);
+  tile("UVW", IPosition{3}, 8192);
   auto set = std::make_unique<MS>(setup);
   set->createDefaultSubtables(casacore::Table::New);
   casacore::MSMainColumns(*set).setUVWRef(casacore::Muvw::J2000);
