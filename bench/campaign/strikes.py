@@ -31,7 +31,7 @@ def run(options):
         acks = [(gap_s, wait_s) for machine in result["machines"] for second, gap_s, wait_s in machine["acks"]
                 if began - 1 < second < ended + AFTERMATH_S - 1]
         done = [f"{event['unix_ms'] / 1000 - began:.2f} {event['text']}" for event in result["events"]
-                if began - 1 < event["unix_ms"] / 1000 < ended and event["kind"] == "failure"]
+                if began - 1 < event["unix_ms"] / 1000 < ended and event["kind"] in ("failure", "recovery")]
         print(f"{name:26} {gap:5.2f} {max(slow, default=began) - began:10.1f} {max(behind, default=began) - began:12.1f} "
               f"{max(gap for gap, _ in acks):8.2f} {max(wait for _, wait in acks):9.2f}  {'; '.join(done)}")
 
