@@ -88,7 +88,7 @@ void Exporter::close() {
   written_ = 0;
 }
 
-std::map<std::string, std::string> Exporter::origin() const {
+std::map<std::string, std::string> Exporter::origin() {
   return {{"TIDELOCK_RUN", options_.run},
           {"TIDELOCK_GRAPH_SHA256", graph_sha256_},
           {"TIDELOCK_OUTPUT", correlator_.output},
@@ -115,7 +115,7 @@ void Exporter::finish() {
                      correlator_.first_slice(correlator_.scans[0].from / correlator_.integration_rounds + 1)));
 }
 
-std::vector<std::string> Exporter::summary() const {
+std::vector<std::string> Exporter::summary() {
   std::vector<std::string> lines = {
       fmt::format("{}: {} integrations of {} inputs in {} channels", path_, written_, losses_.size(),
                   correlator_.output_channels),

@@ -4,7 +4,7 @@
 #include <functional>
 #include <future>
 
-#include "core/checksum.hpp"
+#include "radio/ms/background_sha256.hpp"
 #include "radio/ms/conversion.hpp"
 
 namespace tidelock::radio {
@@ -42,8 +42,8 @@ class Exporter {
   void await_write();
   void close();
   void count_losses(const Integration& integration);
-  std::map<std::string, std::string> origin() const;
-  std::vector<std::string> summary() const;
+  std::map<std::string, std::string> origin();
+  std::vector<std::string> summary();
 
   const Correlator correlator_;
   const Options options_;
@@ -53,7 +53,7 @@ class Exporter {
 
   // Of the set that is open, or the next.
   Rounds rounds_;
-  std::optional<Sha256> sha256_;
+  std::optional<BackgroundSha256> sha256_;
   std::string path_;
   std::uint32_t scan_ = 0;
   std::uint64_t written_ = 0;
