@@ -11,11 +11,14 @@ import re
 import shutil
 import struct
 import subprocess
+import threading
+import time
 from collections import namedtuple
 
 from shards import shard_bytes
 
 TRAILER_BYTES = 8
+LEAST_ROOM_BYTES = 256 << 20
 BLOCK_BYTES = 4096
 FIBMAP = 1
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
@@ -50,6 +53,20 @@ class Disk:
             subprocess.run(["mkfs.ext4", "-q", "-m0", f"-b{BLOCK_BYTES}", "-Elazy_journal_init", self.image,
                             f"{gigabytes}G"], check=True, stdout=subprocess.DEVNULL)
         self._mount()
+        self._sizing = threading.Lock()
+        if kind == "tmpfs":
+            threading.Thread(target=self._keep_room, daemon=True).start()
+
+    def _keep_room(self):
+        """Feeds keep to the wall clock, so on a slow host they would fill a disk that no fault has touched."""
+        while True:
+            time.sleep(0.5)
+            with self._sizing:
+                if not os.path.ismount(self.root):
+                    return
+                usage = shutil.disk_usage(self.root)
+                if usage.free < LEAST_ROOM_BYTES and not (self.root / "ballast").exists():
+                    subprocess.run(["mount", f"-oremount,size={usage.total + LEAST_ROOM_BYTES}", self.root])
 
     def _mount(self):
         if self.kind != "folder":
@@ -58,7 +75,8 @@ class Disk:
 
     def unmount(self):
         if self.kind != "folder":
-            subprocess.run(["umount", self.root], check=True)
+            with self._sizing:
+                subprocess.run(["umount", self.root], check=True)
 
     def cut_power(self):
         """From now on every write and sync fails, and what was not synced is gone."""
@@ -92,7 +110,7 @@ class Disk:
         (self.root / "aside").rename(self.folder)
 
     def fill(self):
-        with open(self.root / "ballast", "ab", buffering=0) as ballast:
+        with self._sizing, open(self.root / "ballast", "ab", buffering=0) as ballast:
             step = 1 << 30
             while step >= 4096:
                 try:
@@ -103,7 +121,8 @@ class Disk:
                     step //= 4
 
     def make_room(self):
-        (self.root / "ballast").unlink()
+        with self._sizing:
+            (self.root / "ballast").unlink()
 
     def on_medium(self, path, offset):
         """Where a byte of a file is in the ext4 image, beneath the page cache."""

@@ -35,3 +35,10 @@ This deleted both special cases of 747, the threshold of 1 GiB, and the rule for
 
 A disk is full sooner, by up to four times the snapshots of one machine for each run. A run whose checkpoint is over a quarter of its disks gets no room, and can still stand.
 A file system without `O_TMPFILE` and `fallocate` keeps only the agent's own writes out. The simulator's disks keep no reserve, so the tests are `tests/unit/linux/reserve_test.cpp` and those of `tests/system/disks`, on small real file systems.
+
+## The test that filled its own disks
+
+`full_disks_test` failed on a loaded host, and we suspected the reserve. Six copies on four cores all failed. In three, disks that no fault had touched had no room left: the feeds keep to the wall clock, nothing is trimmed, and 768 MB hold 78 s of them.
+A disk of that scenario now grows by 256 MB when it has less than that and no fault is filling it. On a quick host that never happens.
+
+Two of three copies then held for 138 and 146 s, at a load of 280. The third did not get its copies back in time, as two of the first six had not. Its agents were starved for long enough to be taken for dead, and it rewound 11 times.
