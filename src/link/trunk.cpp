@@ -11,6 +11,8 @@ constexpr LinkId kSilence = UINT32_MAX - 2;  // The count is the sender's longes
 // The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
 constexpr std::size_t kEnoughBytes = 48 * kKiB;
+constexpr std::size_t kAmpleBytes = 256 * kKiB;     // For a link so deep that it hardly notices the wait.
+constexpr std::uint32_t kUnnoticedShare = 64;       // Of its lead.
 constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
 constexpr Duration kTimerSlack = 2500us;
 
@@ -27,8 +29,10 @@ std::uint64_t passed_on(Beacon beacon, const Trunk::Timing& timing) {
 
 void Trunk::add(const Crossing& crossing) {
   TL_ASSERT(ends_.empty() || ends_.back().link < crossing.link);
-  const Round most_held = std::max(1U, crossing.lead / (crossing.ring.frame_bytes < kThickFrameBytes ? 4 : 64));
-  ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), most_held, crossing.first});
+  const Round most_held =
+      std::max(1U, crossing.lead / (crossing.ring.frame_bytes < kThickFrameBytes ? 4 : kUnnoticedShare));
+  ends_.push_back(
+      {crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), crossing.lead, most_held, crossing.first});
   Ring& ring = ends_.back().ring;
   crossing.outbound() ? ring.wake_reader_at(0) : ring.wake_writer_at(0);  // An earlier trunk may have been gathering.
   // The last beacon of a cell that was replaced would never age, and would hold every clock to that cell's speed.
@@ -99,11 +103,16 @@ void Trunk::beat() {
   on_gathering();
 }
 
+Round Trunk::frames_to_gather(const End& end) const {
+  const Round ample = std::min<Round>(kAmpleBytes / round_bytes_, end.lead / kUnnoticedShare);
+  return std::clamp<Round>(std::max<Round>(kEnoughBytes / round_bytes_, ample), 1, end.most_held);
+}
+
 void Trunk::set_gathering(Gathering gathering) {
   const double share = std::exchange(gathering_, gathering) == Gathering::no ? timing_.first_share : 1;
   holds_until_ = loop_.now() + from_seconds(share * to_seconds(timing_.longest_hold));
   for (End& end : ends_) {
-    const Round held = end.outbound ? std::clamp<Round>(kEnoughBytes / round_bytes_, 1, end.most_held) : end.most_held;
+    const Round held = end.outbound ? frames_to_gather(end) : end.most_held;
     end.enough =
         end.told + (gathering == Gathering::no ? 1 : static_cast<Round>(std::ceil(share * static_cast<double>(held))));
     end.outbound ? end.ring.wake_reader_at(end.enough) : end.ring.wake_writer_at(end.enough);

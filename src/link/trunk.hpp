@@ -71,6 +71,7 @@ class Trunk {
     LinkId link = 0;
     Ring ring;
     bool outbound = false;
+    Round lead = 0;
     Round most_held = 1;
     Round first = 0;
     Round told = 0;               // The frames or the credit that the other side has.
@@ -88,6 +89,7 @@ class Trunk {
     since_after_beat,
   };
 
+  Round frames_to_gather(const End& end) const;
   void set_gathering(Gathering gathering);
   void queue_credit(End& end);
   void queue_frames(End& end);
