@@ -79,6 +79,14 @@ BUGS = {
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take a cell that was replaced for its successor": (
         "link/relay.cpp", " && hello.from_cell == job.cells.at(hello.from)", ""),
+    "leave a zombie its nodes": (
+        "coordinator/nodes/restarts.cpp", "is_overloaded || !plan.machines[now].up ||", "is_overloaded ||"),
+    "never take back a machine that was falsely suspected": (
+        "coordinator/health/failure_detector.cpp", "member.written_off = ghost || !lives(member);",
+        "member.written_off = ghost || !lives(member) || (known != ids.end() && !cluster.machines[known->second].up &&"
+        " cluster.machines[known->second].incarnation == sender.incarnation);"),
+    "wait for a successor though no quorum is left": (
+        "coordinator/logs/ensembles.cpp", "return outlasts_its_followers(log, head);", "return true;"),
     "serve frames that the history has lost": (
         "link/trunk.hpp", "ring.place().history));", "ring.place().history + 16));"),
     "send a restarted reader more than its bound": (

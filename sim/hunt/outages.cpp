@@ -184,17 +184,21 @@ std::string Outages::slow_down() {
 std::string Outages::sicken() {
   Computer& computer = victim().computer();
   Sickness& sickness = computer.sickness;
-  const std::uint64_t part = random_.below(5);
+  const std::uint64_t part = random_.below(never_undo_ ? 5 : 7);
   if (part == 0) sickness.card_bytes_per_second = random_.any_scale(50 * kKiB, 2 * kMiB);
   if (part == 1) sickness.delay = random_.any_scale(5ms, 200ms);
   if (part == 2) sickness.loss = 0.05;
   if (part == 3) sickness.disk_step = random_.any_scale(5ms, 100ms);
   if (part == 4) sickness.slowdown = static_cast<double>(random_.between(2, 30));
+  // A false suspicion, which makes a zombie: it is replaced while its nodes, heads and sources all go on.
+  if (part >= 5) sickness.report_delay = random_.between(600ms, 3s);
   in_a_while([&computer] {
     spdlog::warn("CURE {}", computer.name());
     computer.sickness = {};
   });
-  return fmt::format("the {} of {}", std::array{"card", "delay", "losses", "disk", "cores"}.at(part), computer.name());
+  return fmt::format("the {} of {}",
+                     std::array{"card", "delay", "losses", "disk", "cores", "reports", "reports"}.at(part),
+                     computer.name());
 }
 
 std::string Outages::stutter() {
