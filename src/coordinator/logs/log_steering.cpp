@@ -110,11 +110,24 @@ void LogSteering::watch(LogId log, bool wanted) {
     if (holding == nullptr) return;
     only_on_disks.end = std::min({only_on_disks.end, holding->synced_end, holding->in_memory_from});
   }
+  if (has_no_damage(log, only_on_disks)) return;
   const Survey survey(plan_, reports_, log, tail.as_segment(), only_on_disks);
   if (plan_.logs[log].is_feed) return segments_.note_losses(log, only_on_disks, survey);
   // Only a sealed segment's rounds are computed again.
   const RoundSet kept = plan_.logs[log].kept(only_on_disks);
   if (survey.all_answered && !survey.coverage.readable().covers(kept)) tail.state = TailState::sealing;
+}
+
+// Nearly always so, and far quicker to tell than by a survey.
+bool LogSteering::has_no_damage(LogId log, Rounds rounds) const {
+  const LogLayout& layout = plan_.logs[log];
+  if (!layout.lost.empty() || !layout.suspect.empty()) return false;
+  const RoundSet kept = layout.kept(rounds);
+  for (std::size_t member = 0; member < layout.tail.ensemble.members.size(); ++member) {
+    const RoundSet* copy = reports_.copy_on(layout.tail.ensemble.holder(member), log, layout.tail.epoch);
+    if (copy == nullptr || !copy->covers(kept)) return false;
+  }
+  return true;
 }
 
 void LogSteering::name_successor(LogId log, MachineId laggard) {

@@ -34,6 +34,7 @@ class LogSteering {
   bool is_needed(MachineId id, LogId log) const { return has_samples(plan_, reports_, id, log); }
   void take_back(LogId log);
   void watch(LogId log, bool wanted);
+  bool has_no_damage(LogId log, Rounds rounds) const;
   void name_successor(LogId log, MachineId laggard);
   void switch_to_successor(LogId log, Round first);
   EpochStart this_moment(LogId log) const;

@@ -80,6 +80,8 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (has_counts() && plan.has_started()) {
     add_claims(claims, claims_, -1);
     feed_limits_ = feed_limits(plan, *steering_, reports, std::move(claims));
+    limits_by_head_.clear();
+    for (const auto& [feed, end] : feed_limits_) limits_by_head_[plan.logs[feed].tail.head()][feed] = end;
     claims_ = claims_of(plan, *steering_);
     silences_.update(plan, steering_->graph(), reports, loop_.now());
   }
@@ -165,9 +167,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   directive.feed_lags_ns = feed_lags_.lags_ns();
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
-  for (const auto& [feed, end] : feed_limits_) {
-    if (plan.logs[feed].tail.head() == machine) directive.feed_limits[feed] = end;
-  }
+  if (limits_by_head_.contains(machine)) directive.feed_limits = limits_by_head_.at(machine);
   directive.committed = committed_without_heads(plan, steering_->graph(), reports, machine);
   directive.restarts = sources_to_restart(plan, reports, machine);
   if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);

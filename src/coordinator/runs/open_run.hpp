@@ -75,6 +75,7 @@ class OpenRun {
   std::vector<Round> trimmed_;  // By log.
   CopiesByMachine read_backs_;
   std::map<LogId, Round> feed_limits_;
+  std::map<MachineId, std::map<LogId, Round>> limits_by_head_;
   RoomClaims claims_;
 };
 
