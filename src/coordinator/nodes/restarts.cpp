@@ -9,6 +9,7 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kTimeToCatchUp = 1s;
+constexpr Duration kPatienceOfDeepLinks = 250ms;
 constexpr int kPatiencesToCatchUp = 10;  // Behind deep links there is that much more to make up.
 
 // It has taken in others' nodes while its own were away.
@@ -90,9 +91,15 @@ std::optional<std::vector<MachineId>> Restarts::choose_homes(const Placer::Quest
 // To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until its nodes have to
 // go back anyway.
 bool Restarts::is_worth_going_home(const Plan& plan, NodeId node) const {
-  bool is_crowded = false;
-  for (NodeId other = 0; other < plan.home.size(); ++other)
-    is_crowded |= plan.placement[other] == plan.placement[node] && plan.home[other] != plan.home[node];
+  // Behind deep links a host that is too slow shows as a laggard, so only two feeds on one machine are reason enough.
+  const bool is_deep = plan.patience_with(plan.home[node]) >= kPatienceOfDeepLinks;
+  std::set<MachineId> homes;  // Of the nodes on its host.
+  for (NodeId other = 0; other < plan.home.size(); ++other) {
+    if (plan.placement[other] == plan.placement[node] &&
+        (!is_deep || graph_->feeds.empty() || graph_->nodes[other].stage == "input"))
+      homes.insert(plan.home[other]);
+  }
+  const bool is_crowded = homes.size() > 1;
   return is_crowded &&
          pace_.behind_for() > kTimeToCatchUp + kPatiencesToCatchUp * plan.patience_with(plan.placement[node]);
 }
@@ -109,10 +116,10 @@ std::vector<MachineId> Restarts::placement_now(Plan& plan, const RunReports& rep
     }
     const MachineId home = plan.home[node];
     const bool goes_back = plan.halted && (plan.cell_of(keep[node]) == 0 || !plan.confines_failures());
-    const bool is_time =
-        pin.empty() && plan.displaced.contains(node)
-            ? !has_lodgers(plan, home) && (goes_back || (reports.settled(home) && is_worth_going_home(plan, node)))
-            : goes_back || reports.settled(home);
+    const bool is_time = pin.empty() && plan.displaced.contains(node)
+                             ? !has_lodgers(plan, home) && !reports.is_doubted(home) &&
+                                   (goes_back || (reports.settled(home) && is_worth_going_home(plan, node)))
+                             : goes_back || reports.settled(home);
     const MachineId now = keep[node];
     const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
     if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))

@@ -95,6 +95,15 @@ std::set<MachineId> heads_on_full_disks(const Plan& plan, const RunReports& repo
   return heads;
 }
 
+// By machine.
+std::vector<int> feeds_led(const Plan& plan) {
+  std::vector<int> feeds(plan.machines.size());
+  for (const LogLayout& log : plan.logs) {
+    if (log.is_feed && !log.tail.ensemble.members.empty()) ++feeds[log.tail.head()];
+  }
+  return feeds;
+}
+
 // What it was seen to carry, less some headroom. One node cannot be divided.
 std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
   const double share = kHeadroom * std::min(1.0, pace.rate() / pace.usual_rate());
@@ -104,13 +113,15 @@ std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
 
 }  // namespace
 
-std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now) {
+std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace,
+                                         std::span<const MachineId> laggards, Time now) {
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
   if (std::exchange(generation_, plan.generation) != plan.generation) {
     std::erase_if(readiness_, [&](const auto& entry) { return plan.cell_of(entry.first) == plan.generation; });
     if (plan.generation > 1) recovery_began_ = now;
   }
-  const Signs signs = find_signs(plan, reports, pace, elapsed);
+  Signs signs = find_signs(plan, reports, pace, elapsed);
+  add_laggards(signs, laggards, plan, reports);
 
   // A failover empties the buffers, which proves nobody innocent.
   for (auto& [suspect, guilt] : guilt_) {
@@ -136,10 +147,8 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
 Suspects::Signs Suspects::find_signs(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed) {
   const Time now = *updated_at_;
   Signs signs;
-  // A cell that catches up is as busy as it can be, and so are its peers. To move more would only add to that.
   const auto may_move = [&](MachineId id, double harm) {
-    return now - recovery_began_ >= kPatiencesToRecover * plan.patience_with(id) &&
-           (harm >= kSharedMachineShortfall || has_better_spare(id, plan, reports));
+    return !is_recovering(id, plan) && (harm >= kSharedMachineShortfall || has_better_spare(id, plan, reports));
   };
   const bool is_urgent = pace.is_newly_troubled();
   const Duration least = is_urgent ? kPatience : kPatienceIfNeverFaster;
@@ -172,10 +181,32 @@ Suspects::Signs Suspects::find_signs(const Plan& plan, const RunReports& reports
   return signs;
 }
 
+// A cell that catches up is as busy as it can be, and so are its peers. To move more would only add to that.
+bool Suspects::is_recovering(MachineId id, const Plan& plan) const {
+  return *updated_at_ - recovery_began_ < kPatiencesToRecover * plan.patience_with(id);
+}
+
+// They have had their slack already. Each needs a spare for every feed, or some other machine would be the next.
+void Suspects::add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
+                            const RunReports& reports) const {
+  if (laggards.empty()) return;
+  const std::vector<int> feeds = feeds_led(plan);
+  int spares = 0;
+  for (MachineId id = 0; id < feeds.size(); ++id) {
+    const bool is_sound = reports.takes_work(id) && !reports.is_doubted(id) && std::ranges::count(laggards, id) == 0;
+    spares += is_sound && feeds[id] == 0 ? 1 : 0;
+  }
+  for (const MachineId id : laggards.first(std::min(laggards.size(), kMostAtOnce))) {
+    if (is_recovering(id, plan) || spares < std::max(1, feeds[id])) continue;
+    spares -= std::max(1, feeds[id]);
+    const bool is_busy = readiness_.contains(id) && readiness_.at(id).any.value() >= kNeverIdle;
+    signs[{id, is_busy ? Symptom::cores : Symptom::network}] = {kPatience, INFINITY};
+  }
+}
+
 // One of which nothing bad is known, and which has fewer feeds or has been seen to idle.
 bool Suspects::has_better_spare(MachineId id, const Plan& plan, const RunReports& reports) const {
-  std::vector<int> feeds(plan.machines.size());
-  for (const LogLayout& log : plan.logs) feeds[log.tail.head()] += log.is_feed ? 1 : 0;
+  const std::vector<int> feeds = feeds_led(plan);
   for (MachineId other = 0; other < feeds.size(); ++other) {
     if (other == id || !reports.takes_work(other) || reports.is_doubted(other) || is_suspect(other, Symptom::network))
       continue;

@@ -21,8 +21,10 @@ namespace tidelock {
 
 class Suspects {
  public:
+  // `laggards` are from laggards.hpp.
   // Gives those that should lose their work, or some of it, again and again until they have.
-  std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now);
+  std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace,
+                                 std::span<const MachineId> laggards, Time now);
 
  private:
   static constexpr Duration kUsualMemory = 5s;
@@ -43,6 +45,9 @@ class Suspects {
   };
 
   Signs find_signs(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
+  void add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
+                    const RunReports& reports) const;
+  bool is_recovering(MachineId id, const Plan& plan) const;
   std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports, Time now);
   std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
   std::vector<MachineId> slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed);

@@ -32,7 +32,8 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       recomputation_(loop, graph_),
       senders_(loop, *graph_),
       restarts_(loop, graph_, progress_, links_, cuts_, stretches_, shortages_, pace_),
-      trimmer_(*graph_, progress_, cuts_) {}
+      trimmer_(*graph_, progress_, cuts_),
+      laggards_(*graph_, cuts_.shape()) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
                         std::optional<Duration> schedule_age) {
@@ -199,8 +200,9 @@ void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
   pace_.note(loop_.now(), started && last < plan.options.rounds ? std::optional(last) : std::nullopt,
              plan.report_period());
   // To set a machine aside for a guest would cost its host a rewind.
-  const bool may_accuse = plan.state == RunState::running && !plan.options.guest;
-  accusations_ = may_accuse ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
+  if (plan.state != RunState::running || plan.options.guest) return accusations_.clear();
+  const Time now = loop_.now();
+  accusations_ = suspects_.update(plan, reports, pace_, laggards_.update(plan, reports, progress_, now), now);
 }
 
 bool RunSteering::is_winding_up(const Plan& plan) const {

@@ -9,6 +9,7 @@
 #include "coordinator/facts/link_counts.hpp"
 #include "coordinator/feeds/senders.hpp"
 #include "coordinator/logs/log_steering.hpp"
+#include "coordinator/nodes/laggards.hpp"
 #include "coordinator/nodes/recomputation.hpp"
 #include "coordinator/nodes/restarts.hpp"
 #include "coordinator/nodes/shortages.hpp"
@@ -108,6 +109,7 @@ class RunSteering {
   Pace pace_{0};
   Restarts restarts_;
   Trimmer trimmer_;
+  Laggards laggards_;
   Suspects suspects_;
   std::vector<Accusation> accusations_;
   std::map<LogId, FlagCount> flagged_in_plan_;

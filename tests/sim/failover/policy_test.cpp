@@ -47,7 +47,7 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
   MachineId victim = 0;
 
   // m0 starts first, and so coordinates. With `is_sent`, each feed has a sender on its head's machine.
-  void start(bool is_sent = false) {
+  void start(bool is_sent = false, double rate = kRate) {
     cluster.workload().round_cost = [](NodeId) { return 400us; };
     cluster.workload().on_turn = [this](NodeId node, const Assignment&, Round round) {
       if (node != 0 || round <= made) return;
@@ -58,7 +58,7 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
       cluster.add_machines(1, {.cores = 4, .log_tuning = {.backlog_bytes = 700 * kFrameBytes}, .host = host});
       if (host == 1) world.run_for(100ms);
     }
-    RunOptions options{.clock = {.rate = kRate}, .machines = kMachines};
+    RunOptions options{.clock = {.rate = rate}, .machines = kMachines};
     if (!is_sent) options.synthetic = 1;
     ASSERT_TRUE(cluster.submit(parse_graph(corner_turn(), "turn.toml", cluster.workload().catalog), options));
     for (LogId each = 0; is_sent && each < kFeeds; ++each) send(each);
@@ -192,6 +192,26 @@ TEST_P(Policy, AFeedIsNotDrawnBackToItsSenderWhileTheRunKeepsUp) {
   freeze(victim, 3s);
   run_for(25s);
   expect_one_hidden_move();
+}
+
+TEST_P(Policy, WithNoScheduleAMachineThatHasUsedUpItsSlackLosesItsFeedForGood) {
+  start(true, 0);
+  computer(victim).sickness.card_bytes_per_second = 380'000;
+  run_for(6s);
+  EXPECT_EQ(plan().generation, 2U);
+  run_for(44s);
+  EXPECT_EQ(plan().generation, 2U);
+  EXPECT_EQ(nodes_on(victim), 0);
+  const Round before = made;
+  run_for(4s);
+  EXPECT_GT(made - before, 0.95 * 4 * kRate);
+}
+
+TEST_P(Policy, InARunThatCannotKeepUpAFeedOnASpareIsNotDrawnBackEither) {
+  start(true, 1.5 * kRate);
+  freeze(victim, 3s);
+  run_for(25s);
+  EXPECT_EQ(plan().generation, 2U);
 }
 
 TEST_P(Policy, ANewCoordinatorSendsNobodyHome) {
