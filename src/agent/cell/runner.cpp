@@ -194,7 +194,7 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   cut_taker_.obey(directive.cuts);
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes)
-      supervisor_.set_feed_lag(node, part < directive.feed_lags_ns.size() ? directive.feed_lags_ns[part] : 0);
+      if (part < directive.feed_lags_ns.size()) supervisor_.set_feed_lag(node, directive.feed_lags_ns[part]);
   }
 }
 

@@ -3,7 +3,8 @@
 namespace tidelock {
 namespace {
 constexpr Duration kLogJitter = 50ms;
-constexpr double kLongestS = 1e9;  // So that a schedule of a round a century overflows nothing.
+constexpr Duration kLongestAllowance = 500ms;  // As in FeedLag.
+constexpr double kLongestS = 1e9;              // So that a schedule of a round a century overflows nothing.
 
 Duration time_for(Round rounds, double rate) {
   return from_seconds(std::min(static_cast<double>(rounds) / rate, kLongestS));
@@ -25,6 +26,8 @@ void FeedLags::update(const Plan& plan, const Graph& graph, const CutShape& shap
     for (const LinkId link : graph.nodes[node].links) deepest[part] = std::max(deepest[part], graph.links[link].bound);
   }
   parts_.resize(shape.parts);
+  began_at_ = std::min(began_at_, now);
+  bool have_been_watched = true;
   for (PartId part = 0; part < shape.parts; ++part) {
     const bool awaited = committed[part] > 0 && committed[part] < plan.options.rounds;
     if (!awaited) {
@@ -33,11 +36,14 @@ void FeedLags::update(const Plan& plan, const Graph& graph, const CutShape& shap
     }
     const Duration allowance = kLogJitter + 2 * plan.report_period() + time_for(deepest[part], rate);
     parts_[part].note(schedule_age - time_for(committed[part], rate), allowance, now);
+    have_been_watched &= now - began_at_ > std::min(allowance, kLongestAllowance);
   }
+  are_known_ |= have_been_watched;
 }
 
 std::vector<std::int64_t> FeedLags::lags_ns() const {
   std::vector<std::int64_t> lags;
+  if (!are_known_) return lags;
   lags.reserve(parts_.size());
   for (const FeedLag& part : parts_) lags.push_back(part.lag().count());
   return lags;

@@ -11,12 +11,14 @@ class FeedLags {
  public:
   void update(const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
               Duration schedule_age, Time now);
-  // By part.
+  // By part. None until the feeds have been watched for long enough, so that the nodes keep the last coordinator's.
   std::vector<std::int64_t> lags_ns() const;
   Duration longest() const;
 
  private:
   std::vector<FeedLag> parts_;
+  Time began_at_ = kNever;
+  bool are_known_ = false;
 };
 
 }  // namespace tidelock

@@ -45,6 +45,7 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
   std::set<LogId> paused;  // Logs that have been closed.
   LogId feed = 0;          // One whose machine neither coordinates nor has the output.
   MachineId victim = 0;
+  Duration senders_late_by{};
 
   // m0 starts first, and so coordinates. With `is_sent`, each feed has a sender on its head's machine.
   void start(bool is_sent = false, double rate = kRate) {
@@ -61,6 +62,7 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
     RunOptions options{.clock = {.rate = rate}, .machines = kMachines};
     if (!is_sent) options.synthetic = 1;
     ASSERT_TRUE(cluster.submit(parse_graph(corner_turn(), "turn.toml", cluster.workload().catalog), options));
+    if (is_sent) run_for(senders_late_by);
     for (LogId each = 0; is_sent && each < kFeeds; ++each) send(each);
     run_for(8s);
     while (logs_on(head(feed)) < 4 || plan().machines[head(feed)].name == "m0" ||
@@ -224,6 +226,20 @@ TEST_P(Policy, ANewCoordinatorSendsNobodyHome) {
   run_for(10s);
   for (NodeId node = 0; node < before.size(); ++node)
     EXPECT_TRUE(before[node] == coordinator || plan().placement[node] == before[node]) << node;
+}
+
+TEST_P(Policy, ANewCoordinatorDoesNotLetTheOutputRunAheadOfLateFeeds) {
+  senders_late_by = 2s;
+  start(true);
+  cluster.machine("m0").computer().kill_all();
+  Round most = 0;
+  for (int look = 0; look < 8; ++look) {
+    const Round before = made;
+    run_for(250ms);
+    most = std::max(most, made - before);
+  }
+  EXPECT_NE(cluster.map().coordinator.name, "m0");
+  EXPECT_LT(most, 1.5 * kRate / 4);
 }
 
 TEST_P(Policy, ManySlowMachinesAreOverload) {
