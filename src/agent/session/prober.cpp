@@ -89,14 +89,21 @@ void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
     if (id >= map_.machines.size()) return true;
     const Machine& machine = map_.machines[id];
     return peer.incarnation != machine.incarnation ||
-           !(peer.unreachable() || (machine.up && (peer.is_suspect || wanted.contains(id))));
+           !(peer.unreachable() ||
+             (machine.up && (peer.is_suspect || wanted.contains(id) || pings_ < peer.kept_until)));
   });
-  for (const MachineId id : wanted) also_watch(id);
+  for (const MachineId id : wanted) watch(id);
+}
+
+Prober::Peer* Prober::watch(MachineId id) {
+  if (id >= map_.machines.size() || !map_.machines[id].up) return nullptr;
+  Peer& peer = peers_.try_emplace(id, Peer{map_.machines[id].incarnation}).first->second;
+  peer.is_suspect = false;
+  return &peer;
 }
 
 void Prober::also_watch(MachineId peer) {
-  if (peer >= map_.machines.size() || !map_.machines[peer].up) return;
-  peers_.try_emplace(peer, Peer{map_.machines[peer].incarnation}).first->second.is_suspect = false;
+  if (Peer* watched = watch(peer)) watched->kept_until = pings_ + kPingsPerCheck;
 }
 
 // A few at a time: when a generation starts, every trunk is silent.

@@ -37,12 +37,14 @@ class Prober {
     ConnectionPtr previous;        // It may yet answer, if handshakes are merely slow.
     int unanswered = 0;            // Counting pings instead of time, so that a pause of this process blames nobody.
     std::uint64_t dialled_at = 0;  // In pings.
+    std::uint64_t kept_until = 0;  // Likewise. Whoever had it watched will soon ask again.
     bool unreachable() const;
   };
   struct Caller {
     ConnectionPtr connection;
   };
 
+  Peer* watch(MachineId id);  // Null if it is down.
   void take_up_suspects();
   void check_oldest_connection();
   void ping_all();

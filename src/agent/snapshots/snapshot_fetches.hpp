@@ -1,5 +1,6 @@
 // The requests for snapshots that one machine has under way. Whoever wants some says so again and again, so a request
-// that fails is simply forgotten. The same machines are asked for every cut, so their connections are kept.
+// that fails is simply forgotten. The same machines are asked for every cut, so their connections are kept, and
+// each is asked for only a few things at once.
 #pragma once
 
 #include "checkpoint/exchange.hpp"
@@ -20,22 +21,10 @@ class SnapshotFetches {
                   [&](const auto& request) { return std::ranges::count(orders, request.first, key_of) == 0; });
     std::erase_if(came_short_, [&](const Key& key) { return std::ranges::count(orders, key, key_of) == 0; });
     std::erase_if(idle_, [&](const auto& idle) { return loop_.now() - idle.second.since > kLongestIdle; });
-    for (const SnapshotOrder& order : orders) {
-      // A machine that the plan lacks has only just joined.
-      if (order.nodes.empty() || order.source >= plan_.machines.size() || requests_.contains(key_of(order))) continue;
-      const Incarnation source = plan_.machines[order.source].incarnation;
-      const auto idle = idle_.extract(source);
-      const auto done = [this, order, source](std::optional<std::vector<Snapshot>> snapshots) {
-        keep(source, requests_.at(key_of(order)).release());
-        requests_.erase(key_of(order));
-        if (snapshots && snapshots->size() < order.nodes.size()) came_short_.insert(key_of(order));
-        done_(order, std::move(snapshots));
-      };
-      requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source],
-                            order.lent && plan_.options.rerun ? plan_.options.rerun->source : plan_.run, order.cut,
-                            order.nodes, done, came_short_.contains(key_of(order)),
-                            idle ? std::move(idle.mapped().connection) : nullptr);
-    }
+    waiting_.assign(orders.begin(), orders.end());
+    // One that may never be answered in full must not hold up the rest.
+    std::ranges::stable_partition(waiting_, [&](const auto& order) { return !came_short_.contains(key_of(order)); });
+    start_some();
   }
 
  private:
@@ -48,6 +37,34 @@ class SnapshotFetches {
   };
   static constexpr Duration kLongestIdle = 120s;  // Longer than the time between two records.
 
+  static constexpr int kMostOfOneSource = 2;
+
+  void start_some() {
+    for (SnapshotOrder& order : std::exchange(waiting_, {})) {
+      // A machine that the plan lacks has only just joined.
+      if (order.nodes.empty() || order.source >= plan_.machines.size() || requests_.contains(key_of(order))) continue;
+      const auto has_same_source = [&](const auto& request) { return std::get<1>(request.first) == order.source; };
+      const bool must_wait = std::ranges::count_if(requests_, has_same_source) >= kMostOfOneSource;
+      must_wait ? waiting_.push_back(std::move(order)) : start(order);
+    }
+  }
+
+  void start(const SnapshotOrder& order) {
+    const Incarnation source = plan_.machines[order.source].incarnation;
+    const auto idle = idle_.extract(source);
+    const auto done = [this, order, source](std::optional<std::vector<Snapshot>> snapshots) {
+      keep(source, requests_.at(key_of(order)).release());
+      requests_.erase(key_of(order));
+      if (snapshots && snapshots->size() < order.nodes.size()) came_short_.insert(key_of(order));
+      if (snapshots) start_some();
+      done_(order, std::move(snapshots));
+    };
+    requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source],
+                          order.lent && plan_.options.rerun ? plan_.options.rerun->source : plan_.run, order.cut,
+                          order.nodes, done, came_short_.contains(key_of(order)),
+                          idle ? std::move(idle.mapped().connection) : nullptr);
+  }
+
   void keep(Incarnation source, ConnectionPtr connection) {
     if (!connection) return;
     const auto idle = idle_.emplace(source, Idle{std::move(connection), loop_.now()});
@@ -59,6 +76,7 @@ class SnapshotFetches {
   const Plan& plan_;
   Done done_;
   std::map<Key, SnapshotRequest> requests_;
+  std::vector<SnapshotOrder> waiting_;
   std::set<Key> came_short_;
   std::multimap<Incarnation, Idle> idle_;
 };
