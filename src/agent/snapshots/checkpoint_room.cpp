@@ -23,6 +23,10 @@ std::uint64_t sealed_bytes(const Plan& plan, MachineId self) {
 
 }  // namespace
 
+CheckpointRoom::CheckpointRoom(const std::vector<FileInfo>& log_files) {
+  for (const FileInfo& file : log_files) found_bytes_ += file.size;
+}
+
 // Any machine may come to have the copies of any others.
 void CheckpointRoom::follow(const Plan& plan, const Graph& graph, MachineId self, std::uint64_t free_bytes) {
   if (!is_wanted_) first_free_bytes_ = free_bytes;
@@ -39,7 +43,11 @@ void CheckpointRoom::follow(const Plan& plan, const Graph& graph, MachineId self
   const std::uint64_t copies = plan.options.retain == kForever ? kCopies : kMostCopies;
   share_bytes_ = std::min(copies * std::ranges::max(by_machine), std::reduce(by_machine.begin(), by_machine.end()));
   has_checkpoint_ |= !plan.cuts.empty() && !plan.has_kept_cells() && std::ranges::min(plan.cuts) > plan.blank_cut();
-  log_bytes_ = sealed_bytes(plan, self);
+  // An agent that is restarted on a full disk must have its room back before the seals, or other writes will take it.
+  Round trimmed = 0;
+  for (const LogLayout& log : plan.logs) trimmed += log.trimmed;
+  if (std::exchange(trimmed_, trimmed).value_or(trimmed) != trimmed) found_bytes_ = 0;
+  log_bytes_ = std::max(found_bytes_, sealed_bytes(plan, self));
 }
 
 // The first checkpoint lets none go, so there is room for that one besides. The logs are left half of the disk, and

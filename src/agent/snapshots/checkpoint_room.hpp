@@ -14,6 +14,9 @@ namespace tidelock {
 
 class CheckpointRoom {
  public:
+  // `log_files` are the run's, as this agent finds them.
+  explicit CheckpointRoom(const std::vector<FileInfo>& log_files);
+
   void follow(const Plan& plan, const Graph& graph, MachineId self, std::uint64_t free_bytes);
   // `seen_bytes` is what this machine has had of a checkpoint, since a stage need not declare its state.
   RoomRequest request(std::uint64_t seen_bytes) const;
@@ -29,6 +32,8 @@ class CheckpointRoom {
   std::uint64_t share_bytes_ = 0;       // The most that this machine expects to have of one checkpoint.
   std::uint64_t first_free_bytes_ = 0;  // When the room came to be wanted.
   std::uint64_t log_bytes_ = 0;         // Of the sealed segments that are here.
+  std::uint64_t found_bytes_ = 0;       // Of those files, until the logs are next trimmed.
+  std::optional<Round> trimmed_;        // The sum over the logs.
   std::set<std::pair<PartId, Round>> awaited_;
 };
 

@@ -186,7 +186,10 @@ bool FileDisk::waits_for_folder(const std::string& path, Task again) {
 
 // Not among the writers, or a large request could pass for a disk that hangs.
 void FileDisk::keep_room(const RoomRequests& requests) {
-  if (loop_.now() < grant_at_) return;
+  std::uint64_t asked_bytes = 0;
+  for (const auto& [run, request] : requests) asked_bytes += request.bytes;
+  if (grant_at_ == kNever || (loop_.now() < grant_at_ && asked_bytes == asked_bytes_)) return;
+  asked_bytes_ = asked_bytes;
   grant_at_ = kNever;
   remover_.submit([this, requests] { return reserve_.grant(requests), true; },
                   [this](bool) { grant_at_ = loop_.now() + kGrantPause; });

@@ -63,7 +63,8 @@ class FileDisk final : public Disk {
   Folder folder_;
   std::uint64_t spare_bytes_;
   Reserve reserve_;
-  Time grant_at_{};  // Never, while a worker is at it.
+  Time grant_at_{};                // Never, while a worker is at it.
+  std::uint64_t asked_bytes_ = 0;  // For the last grant. A new request does not wait for the next.
   std::unordered_map<std::string, Changes> changes_;
   std::multiset<std::string> linking_;              // The new names.
   std::map<std::string, std::vector<Task>> going_;  // The folders that are being removed, with what waits for that.
