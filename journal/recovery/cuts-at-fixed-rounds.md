@@ -32,3 +32,57 @@ A restarted node runs as fast as it can until it is where it had been; its clock
 | Who thins out cuts that pile up? | The coordinator: the newest stays, and those that are multiples of the largest powers of two. | Each agent could. But a keeper would then drop what it is told to fetch, over and over. |
 | What stops a flood after a stall, or in a replay? | A node may go three periods beyond where its agent last saw it, or one if its state is large. | A timer in the node would make nodes skip different cuts. |
 | Copies that cannot keep up | The period grows while cuts come to nothing. | |
+
+## What it gave
+
+In the simulator, with links of 2,048 rounds at 1,000 rounds/s (`tests/sim/failover/confined_test.cpp`), a machine with a feed and an engine now goes back under 2,650 rounds, where a whole cut is over 4,096 old.
+A writer that is alone on its machine goes back under 400. Sixty kills in 6 s leave the safe checkpoint as young as without them.
+
+With 64 antennas on 75 real machines, a killed node was back where it had been in 0.6 s, and a lost machine's in 0.9 to 2.1 s. No gap was over 0.16 s.
+A rack of five took 5.0 s, and left a gap of 1.87 s. Its logs were open again after 0.8 s, so the rest was the replay; why that was slow has not been traced.
+The newer cut, the free clock and the early reading were not measured apart.
+
+## Noticing sooner
+
+Timing a failover by the coordinator's log showed that most of it passed before anything was decided.
+
+| phase | was | is |
+|---|---|---|
+| A machine has hung up, until it counts as dead | 100 ms and a step, in case it dials again; 133 ms were seen | The coordinator dials it. If nothing listens, 25 ms. |
+| The coordinator has hung up, until another takes over | 350 ms, unless the first in turn had a trunk to it; 491 ms were seen | 70 ms, whenever its machine shares a graph. |
+
+## Who dials
+
+A machine of 38 was frozen, and 420 connections were made. By their traffic: 124 were the probers', 142 fetches of snapshots, records and shards, 72 from heads to the members of the eight logs that were sealed, and 67 the trunks of two new cells.
+A machine now has at most two fetches under way from another, and the prober keeps those sources from one map to the next. Heads still dial every member anew in each epoch, and the prober then checks each.
+
+## What went wrong
+
+- With 200 MB states an agent held 2.8 GB, since the usable cut was kept on top of the pending ones. It now counts among them.
+- Early cuts brought out two older stalls on full disks. A first checkpoint that is too early to free a file is refused, and no later one was ever chosen.
+  And a restarted agent got its room back only after the seals, by when a record could have taken it: 3 runs of about 46 stood for good, and none of 48 since.
+- We expected a cut for each cell to need a new field for each, and the clock's limit to be the only thing in a replay's way. It needed one field for each part, and a ring that starts full.
+
+## Planted bugs
+
+The simulator now raises zombies and loses histories on purpose. Each of these was switched on in turn, and hunted from seed 1.
+
+| bug | seed | caught by |
+|---|---|---|
+| take a cell that was replaced for its successor | 101 | `protocol` |
+| serve frames that the history has lost | 33 | `finishes` |
+| send a restarted reader more than its bound | 5 | `protocol` |
+| keep a cell whose nodes have changed | 13 | `finishes` |
+| forget that a cell broke as it was kept | 358 | `outlasts` |
+| start a cell beyond the output that it has saved | 30 | `settles` |
+| let a restarted writer outrun a reader that is behind | 27 | `bound` |
+| start a cell at a cut of which it has no snapshot | 2 | `settles` |
+| read a closed feed beyond its commit mark | 20 | `two-drives` |
+
+Two more cost only a retry or a record, and are caught by chosen faults in `confined_test.cpp`: starting beyond what a reader has received, and beyond a record that was lost.
+
+## What is left
+
+- Held, safe and retained cuts are one kind of snapshot with different lifetimes, but a stretch's record is still taken, stored and copied apart. It carries fingerprints, and its stride is no power of two in stored runs.
+- Snapshots are still fetched on the coordinator's order, and not pushed. That makes a copy about two report periods later, and none is made while there is no coordinator.
+- One large state still makes cuts rare for its whole part.
