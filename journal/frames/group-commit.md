@@ -36,6 +36,25 @@ A file with a second name gets none, since a fork may be appending to it. The si
 
 **Wrong guesses.** We expected most from keeping files open and from io_uring, and nothing from padding, which [was once rejected](buffered-or-direct-writes.md). But a ragged end costs a fourth trip, and with it all the gain.
 
+## Both again, in the agent
+
+Once all feeds cut their batches at the same moments, a group commit had its best case. So `experiments/linux/group-commit.patch` puts both into the real agent: one thread that gives all waiting shards to io_uring
+in one submission, and a journal of 24 MiB whose contents go to the files once a half lap. The journal has only its write path, and no replay.
+
+`bench/commits.py --rate 8000` has ten feeds on ten machines. The three ran in turn, with every byte checked, **on one disk that other work kept saturated**, at a load of 200. The kernel's own threads are not counted, but io_uring's are.
+
+| for one machine | cores that write | MB/s written | rounds/s | synced within 50 ms |
+|---|---|---|---|---|
+| **a thread for each file** | 0.115; 0.102; 0.059 | 50; 49; 42 | 8,033; 7,863; 7,940 | 96%; 75%; 23% |
+| io_uring | 0.032; 0.032; 0.030 | 37; 40; 35 | 8,263; 7,103; 6,844 | 0; 0; 0 |
+| the journal | 0.035; 0.033; 0.036 | 64; 46; 64 | 7,239; 7,795; 7,407 | 0; 0; 0.4% |
+
+Most of that saving is not the design's. Both fell behind, and late batches are larger and fewer. In three earlier rounds at 10,000 rounds/s, the first of them with batches of 8 ms, the one run in which io_uring's median wait was under 20 ms took 0.090 cores, against 0.069 to 0.090 for threads
+that waited longer. The journal took 0.033 to 0.040 there, wrote up to half as much again, and had a median wait of up to 200 or 500 ms, where threads had up to 50 or 100.
+
+So threads stay. With one group under way at a time, a write waits for the slowest of the group before it, and then for the slowest of its own, and a disk that is shared makes that long. Neither was measured on an idle disk, where they may do better.
+Halving the number of batches saves syncs as well, and their messages too.
+
 **What is left.**
 
 - Whole copies are read soon, and stay in the page cache. So do shards of under 512 bytes, and all on a disk with larger sectors.
