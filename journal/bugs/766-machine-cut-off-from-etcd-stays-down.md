@@ -4,7 +4,7 @@
 
 On three machines, one more failure then stops the graph, which falls short of P1 in the list of promises.
 
-A source that sends, such as `receive`, cannot begin on such a machine either, since a client finds its log in etcd. If one dies there, its standby takes over. With no standby the feed waits for as long as the cut lasts. The simulator meets that about once in 2,000 seeds of `--sources`.
+A source that sends, such as `receive`, cannot begin on such a machine either, since a client finds its log in etcd. If one dies there, its standby takes over. With no standby the feed waits for as long as the cut lasts. The simulator met that once in 3,000 seeds of `--sources`.
 
 **Cause.** An agent learns of a new coordinator only from etcd, or from the one that it follows. The new one dials nobody.
 

@@ -20,9 +20,12 @@ Each remedy was then tried there by itself, but for the two that change a report
 **Afterwards,** one fresh seed of 8,800 failed. Two outputs had lost rounds, and input between them was lost too, so each needed a replay from a checkpoint of its own. The second never began, since only a change to an output's own list of rounds was looked at.
 `TwoOutputsAreMendedFromACheckpointEach` shows it. Our first guess, that the later checkpoint was barred, changed nothing.
 
-**Later fresh seeds** found two more, in 10,000.
+**Later fresh seeds** found two more, in 15,400 over several commits: 3,200 plain, 3,000 with sources, 2,800 in racks, 1,400 each crowded, with operators and with shifts, and 1,100 each with analysts and with guests.
 
 | what happened | the remedy | the test |
 |---|---|---|
 | A rack was away, and had the only sound shards of a few rounds. So no copy of that segment could be completed, and its other rounds were never given the second shards with which they outlast another rack. | Such a hole counts as one that is lost does. | `ARoundThatOnlyAnAbsentOneHasLeavesNoOtherRoundToASingleRack` |
 | A source with no standby died on a machine that was cut off from etcd for good. Its successor is a client, and could not find the log. | None yet: [766](../bugs/766-machine-cut-off-from-etcd-stays-down.md). | |
+
+An earlier note said that the tail of a log on a pair of machines that cannot commit should be sealed. We could not make that stall again. A pair was given nine lasting faults, and then joined by others in six ways.
+It went on, or was reopened wider, except where no two machines with room could reach each other, or the newcomer was itself cut off from one of the pair.
