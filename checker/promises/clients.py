@@ -1,5 +1,5 @@
 """The people and programs that use the cluster. They only record what they send and get; judge.py decides what it means."""
-import contextlib, copy, hashlib, itertools, json, os, random, select, shutil, subprocess as sp, tempfile, threading, time, traceback, types
+import contextlib, copy, fcntl, hashlib, itertools, json, os, random, select, shutil, subprocess as sp, tempfile, threading, time, traceback, types
 import truth
 from world import TIDELOCK, until
 
@@ -80,14 +80,14 @@ class Lab:
         errors, reached = tempfile.TemporaryFile(dir=world.root), meta.get("first", 0)
         process = sp.Popen([TIDELOCK, verb, *(world.at if at is None else at), *words], stdin=sp.PIPE if supply else file, stdout=sp.PIPE,
                            stderr=errors, bufsize=0, env=os.environ | {"TIDELOCK_HOST": host or "client"})
-        if supply: os.set_blocking(process.stdin.fileno(), False)
+        if supply: os.set_blocking(process.stdin.fileno(), False), fcntl.fcntl(process.stdin, fcntl.F_SETPIPE_SZ, 1 << 20)  # A turn of the loop may take 40 ms.
         if is_client: self.clients.add(process)
         while True:
             is_late = time.monotonic() > (max(began, self.troubled) + PATIENCE if patience is None else began + patience)
             if not why and (why := "cancelled" if cancel() or (is_client and (self.held or self.ended)) else "timeout" if is_late else None): process.kill()
             with contextlib.suppress(BrokenPipeError):
                 if supply and not pending and (pending := supply(id)) is None: supply = process.stdin.close()
-                if pending: pending = pending[process.stdin.write(pending) or 0:]
+                if pending: pending = memoryview(pending)[process.stdin.write(pending) or 0:]
             if not select.select([process.stdout], [], [], .02)[0]: continue
             if not (piece := process.stdout.read(1 << 20)): break
             out += piece
