@@ -44,17 +44,30 @@ The newer cut, the free clock and the early reading were not measured apart.
 
 ## Noticing sooner
 
-Timing a failover by the coordinator's log showed that most of it passed before anything was decided.
+Timing a failover by the coordinator's log showed that much of it passed before anything was decided. Two waits were cut.
 
-| phase | was | is |
-|---|---|---|
-| A machine has hung up, until it counts as dead | 100 ms and a step, in case it dials again; 133 ms were seen | The coordinator dials it. If nothing listens, 25 ms. |
-| The coordinator has hung up, until another takes over | 350 ms, unless the first in turn had a trunk to it; 491 ms were seen | 70 ms, whenever its machine shares a graph. |
+- A machine that hung up had 100 ms to dial again. The coordinator now dials it, and if nothing listens it has 25 ms.
+- A coordinator that hung up had 350 ms, unless the first in turn had a trunk to it. It now has 70 ms whenever its machine shares a graph.
+
+Six agents on one host ran 54 nodes at 20,000 rounds/s, and one was killed. These are ms after the kill. The earlier runs had five busy cores, and the later a host that lacked 8 of its 32, so only the first column compares.
+
+| the machine of | the rewind is decided: before; after | its feed's log is open | gap in the output |
+|---|---|---|---|
+| a feed | 133; 108, 109 | 233, 232 | 246, 298 |
+| the middle of the graph | 135; 143, 131 | 337, 257 | 398, 275 |
+| the output, and the coordinator | 534; 138 | | 286 |
+
+**The aim of 250 ms is missed.** The second change gained 0.4 s. The first shows in the simulator, and hardly at all here: most such machines are still set aside for their silence first.
+Our guess is that a killed agent's connections close only once the kernel has freed its memory; that was not checked.
+
+With three states of 200 MB (`bench/large_state.py`, one run on that host, every byte right), the output paused for 256 ms when a node was killed, 462 for two killed 150 ms apart,
+613 for a machine killed, 563 when it returned, and 917 for one frozen. [Before](rewinding-large-states.md), a machine cost 1.5 to 1.7 s.
 
 ## Who dials
 
 A machine of 38 was frozen, and 420 connections were made. By their traffic: 124 were the probers', 142 fetches of snapshots, records and shards, 72 from heads to the members of the eight logs that were sealed, and 67 the trunks of two new cells.
 A machine now has at most two fetches under way from another, and the prober keeps those sources from one map to the next. Heads still dial every member anew in each epoch, and the prober then checks each.
+The aim is 228. Before those two changes, runs made from 106 to 522 for one fault; the count has not been taken on a quiet host since.
 
 ## What went wrong
 
