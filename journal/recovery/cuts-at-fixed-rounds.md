@@ -40,6 +40,7 @@ A writer that is alone on its machine goes back under 400. Sixty kills in 6 s le
 
 With 64 antennas on 75 real machines, a killed node was back where it had been in 0.6 s, and a lost machine's in 0.9 to 2.1 s. No gap was over 0.16 s.
 A rack of five took 5.0 s, and left a gap of 1.87 s. Its logs were open again after 0.8 s, so the rest was the replay; why that was slow has not been traced.
+On five cores of a host at a load of 170 to 260, 38 agents behind deep links hid none of three faults: the longest gaps were 2.2, 5.5 and 2.7 s, and 5 to 11 nodes went back needlessly. The build before gave 4.6 s and 75 nodes there.
 The newer cut, the free clock and the early reading were not measured apart.
 
 ## Noticing sooner
@@ -67,7 +68,7 @@ With three states of 200 MB (`bench/large_state.py`, one run on that host, every
 
 A machine of 38 was frozen, and 420 connections were made. By their traffic: 124 were the probers', 142 fetches of snapshots, records and shards, 72 from heads to the members of the eight logs that were sealed, and 67 the trunks of two new cells.
 A machine now has at most two fetches under way from another, and the prober keeps those sources from one map to the next. Heads still dial every member anew in each epoch, and the prober then checks each.
-The aim is 228. Before those two changes, runs made from 106 to 522 for one fault; the count has not been taken on a quiet host since.
+The aim is 228. Before those two changes, runs made from 106 to 522 for one fault, and after them one made 401 and 417. So they gained nothing that one run could show.
 
 ## What went wrong
 
