@@ -234,7 +234,7 @@ void PlanFiles::save(const Plan& plan, OpenRun& open) {
     if (result == DiskResult::ok) supersede_others(name);
     if (name.deleted) to_free_.insert(name.run);  // Also from a full disk, or there might never be room to say so.
     note(result == DiskResult::ok);
-    if (name.deleted) follow_map();
+    if (name.deleted || uncovered_.contains(name)) follow_map();  // A recovery may be waiting, and change nothing.
     loop_.after(result == DiskResult::ok ? 0ms : kFullDiskRetry, go_on);
   }));
 }
