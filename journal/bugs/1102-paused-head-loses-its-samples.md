@@ -16,6 +16,9 @@ So the test was run ten times with one pause each, at times from 1 s to 58 s aft
 A receiver that says nothing cannot tell what it has, so the head goes back to one that has supplied the feed if its own never has. We first went by their ages, which failed on a busy host.
 A standby with an old command is not ended while it has what the log lacks.
 
+**The first fix lost samples itself.** It also kept an old receiver that had just handed over because its 30 s were up. The head followed its node back there, was overdue again, and went to and fro until that receiver was ended under it.
+The test of [985](985-change-to-a-mute-receiver.md) flagged about 1,700 rounds in 4 of 24 runs on a busy host. Such a receiver now goes at once, as before, and no head follows its node to an old command.
+
 **What remains.** A new receiver that flags the time between before the old machine wakes has settled those rounds. `receive` waits 1.5 s for that, and only once it gets packets itself.
 
 **Test.** `tests/system/sources/paused_head_keeps_its_samples.py`. Without the fix its two cases flagged 10,439 and 10,423 rounds.

@@ -72,7 +72,7 @@ bool Sources::may_linger(const Job& job, const State& state) const {
   // A standby that has what the head lacks is about to be the head. One that says nothing may, if it was the head.
   const bool holds_rounds = state.process->warmth() >= Warmth::deaf && !state.process->held().empty();
   const bool is_ahead = !is_head(feed) && (holds_rounds || (is_mute(job, state) && state.has_supplied));
-  const Duration longest = is_head(feed) || is_ahead ? kLongestLinger + kHandOver : kLongestLinger / 2;
+  const Duration longest = is_head(feed) ? kLongestLinger + kHandOver : is_ahead ? kLongestLinger : kLongestLinger / 2;
   return (is_ahead || is_receiving(job, state) || is_mute(job, state)) &&
          access_.loop.now() - *state.outdated_at < longest;
 }

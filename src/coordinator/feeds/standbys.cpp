@@ -32,7 +32,8 @@ class Receivers {
   bool is_ready(MachineId id) const { return is_sound(id) && is_warm(id); }
   // One that says nothing may not be listening yet, or lack rounds that the head is still to log.
   bool is_worth_a_move(MachineId id) const {
-    return is_ready(id) && !both_are_lossy(id) && (on(id).warmth != Warmth::unsaid || on(id).has_run_long);
+    return is_ready(id) && !both_are_lossy(id) && !on(id).is_outdated &&
+           (on(id).warmth != Warmth::unsaid || on(id).has_run_long);
   }
   bool is_running_mute(MachineId id) const {
     return id != head_ && is_sound(id) && may_lead(id) && on(id).pid != 0 && on(id).warmth == Warmth::unsaid;
@@ -49,10 +50,12 @@ class Receivers {
   }
   bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
 
-  // Of sources that say nothing, only one that has supplied the feed is known to be listening.
+  // Of sources that say nothing, only one that has supplied the feed is known to be listening. A head that has run for
+  // long may have come here on purpose, and would come again.
   bool is_surer_than_head(MachineId id) const {
     return id != head_ && may_lead(id) && on(id).warmth == Warmth::unsaid && on(id).has_supplied &&
-           on(head_).warmth == Warmth::unsaid && !on(head_).has_supplied;
+           on(head_).warmth == Warmth::unsaid && !on(head_).has_supplied &&
+           (on(id).is_outdated || !on(head_).has_run_long);
   }
   // Until the head gets samples, those since the last head was lost may be only there, even if it is down for now.
   bool may_have_what_head_lacks(MachineId id) const {
