@@ -31,4 +31,4 @@ An earlier note said that the tail of a log on a pair of machines that cannot co
 It went on, or was reopened wider, except where no two machines with room could reach each other, or the newcomer was itself cut off from one of the pair.
 
 One of CI's own seeds then found a recovery that never ended. A plan was being written when etcd was lost, and reached the disk after the recovery had taken that run in. The machine offered it, the coordinator had no need of it, and so the map did not change.
-But the machine judged its files only when the map changed, and went on offering. It now judges such a file at once. It has no test without a seed yet.
+But the machine judged its files only when the map changed, and went on offering. It now judges such a file at once. `LateWrite` is the test; 3 of its 26 moments fail without the fix.
