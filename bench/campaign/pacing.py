@@ -10,12 +10,14 @@ import tomllib
 
 from host import sleep_until
 
+MOST_SAMPLES = 300
 FIRST_FREEZE_S = 1
 ON_SCHEDULE_S = 0.25  # Later than usual by no more than this.
 
 
 def clocks(trace_text, status):
-    heading, *samples = map(json.loads, trace_text.split("\n")[:-1])
+    lines = trace_text.split("\n")[:-1]
+    heading, *samples = map(json.loads, [lines[0], *lines[1::1 + len(lines) // MOST_SAMPLES]])
     ticks, stalled = (samples[-1][key] - samples[0][key] for key in ("ticks", "stalled_ticks"))
     bounds = [link["bound"] for link in heading["links"]]
     return {"stalled": stalled / max(1, ticks),
