@@ -40,7 +40,7 @@ int write_filterbank(const Options& options) {
   // The span is that of the antennas' samples.
   const auto [from, to] = options.span.resolve(run.plan, run.graph);
   const Round cell = correlator.transform.cell_rounds();
-  const Rounds rounds = {from ? beam.lag + *from / cell * cell : run.first_kept(beam.name),
+  const Rounds rounds = {run.kept_from(beam.name, from ? std::optional(beam.lag + *from / cell * cell) : from),
                          to ? std::min(kForever, beam.lag + radio::divide_up(*to, cell) * cell) : kForever};
   radio::SigprocWriter writer(correlator, beam, options.average);
   ClusterReader reader(cluster, beam.name, false, rounds, options.follow);

@@ -34,6 +34,7 @@ std::vector<Correction> parse_gains(const std::string& text, const std::string& 
       corrections.push_back(correction);
     }
   });
+  insist(!corrections.empty(), fmt::format("{} has no gains; write a line for each: ANTENNA CHANNEL GAIN", path));
   return corrections;
 }
 

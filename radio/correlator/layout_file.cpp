@@ -32,6 +32,7 @@ const std::vector<Column> kNames = {{{"name", "names", "antennaname", "antname"}
                                     {{"station"}},
                                     {{"id"}},
                                     {{"number", "numbers"}}};
+constexpr std::array kSummaries = {"total", "totals", "grandtotal", "sum", "mean", "average"};
 constexpr const char* kRemedy =
     "say what they are, with --layout-frame enu, itrf-offsets, or wgs84 for degrees of latitude and longitude";
 const Column kDiameter = {{"diameter", "diam", "dishdiam", "dishdiameter"}, kMetres};
@@ -141,6 +142,8 @@ class LayoutReader {
     const auto fits = [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '_' || letter == '-'; };
     insist(!name.empty() && std::ranges::all_of(name, fits),
            fmt::format("'{}' is no name for an antenna; use letters, digits, '_' and '-'", name));
+    insist(std::ranges::count(kSummaries, title_of(name)) == 0,
+           fmt::format("'{}' looks like a spreadsheet's summary, and not an antenna; take that row out", name));
     insist(std::ranges::count(file_.antennas, name, &Station::name) == 0, fmt::format("{} is listed twice", name));
     return name;
   }

@@ -86,11 +86,12 @@ int export_standard_input(const SetOptions& options) {
 int export_run(const SetOptions& options) {
   ClusterLocation cluster = options.cluster;
   const DescribedRun run = DescribedRun::at(cluster);
+  radio::insist(!run.graph.outputs.empty(),
+                fmt::format("run {} is a recording, and has no visibilities; give --run a guest of it", run.plan.name));
   radio::Exporter exporter(radio::Correlator::in(run.graph, options.output), run.graph,
                            export_options(options, run.plan.name));
   const std::string& output = exporter.correlator().output;
-  ClusterReader reader(cluster, output, false, {options.from.value_or(run.first_kept(output)), kForever},
-                       options.follow);
+  ClusterReader reader(cluster, output, false, {run.kept_from(output, options.from), kForever}, options.follow);
   while (const auto frames = reader.next()) {
     for (Round round = frames->first; round < frames->end(); ++round) exporter.add(frames->at(round));
   }

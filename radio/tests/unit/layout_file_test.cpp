@@ -73,6 +73,7 @@ TEST(LayoutFile, WhatCouldBeMisreadIsRefusedByName) {
            {"a\t100,5\t20\t1\n", "no comma"},
            {"a nan 0 0\n", "no distance"},
            {"a 0 0 0\na 50 0 0\n", "f:2: a is listed twice"},
+           {"a 0 0 0\nb 50 0 0\nTotal 50 0 0\n", "f:3: 'Total' looks like a spreadsheet's summary"},
            {"a$(b) 0 0 0\n", "no name for an antenna"},
            {std::string("\xFF\xFE\x61\0", 4), "UTF-16"},
            {"# nothing\n", "no antennas"},

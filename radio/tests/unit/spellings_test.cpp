@@ -61,6 +61,7 @@ TEST(Spellings, OfGainsFollowTheirHeader) {
   EXPECT_EQ(gains[0].gain, 1.5);
   EXPECT_EQ(gains[0].phase_deg, 30);
   EXPECT_THROW(parse_gains("antenna,channel,gain,phase (rad)\na,3,1,1\n", "f", {"a", "b"}, 8), BadInput);
+  EXPECT_THROW(parse_gains("antenna,channel,gain\n", "f", {"a", "b"}, 8), BadInput);
   EXPECT_THROW(parse_gains("a all half\n", "f", {"a", "b"}, 8), BadInput);
 }
 

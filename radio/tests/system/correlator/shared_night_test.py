@@ -7,7 +7,7 @@ import unittest
 
 import numpy as np
 
-from radio_support.scratch import BUILD, Scratch, eventually, named, tidelock
+from radio_support.scratch import BUILD, Scratch, attempt, eventually, named, tidelock
 from support.agents import Cluster
 
 sys.path.insert(0, str(BUILD / "python"))
@@ -101,6 +101,16 @@ class SharedNight(Scratch):
         filterbank = self.call("beam", "source", "--run", "pulsar", "--from", INTEGRATION)
         powers = np.frombuffer(filterbank.partition(b"HEADER_END")[2], "<f4").reshape(-1, 16)
         self.assertAlmostEqual(powers[:, 2:-2].mean(), 1 + len(ANTENNAS) * FLUX, delta=0.1)
+
+        self.call("submit", self.folder / "pulsar.toml", "--name", "late", "--feeds-of", "sky",
+                  "--from", 2 * INTEGRATION, "--to", END)
+        at = "--etcd", self.cluster.etcd, "--key", self.cluster.root / "key"
+        for words, reason in ((("beam", "source", "--run", "late", "--from", 0), "starts at round"),
+                              (("ms", "--run", "late", "--from", 0, "--to", self.folder / "a.ms"), "starts at round"),
+                              (("ms", "--run", "sky", "--to", self.folder / "a.ms"), "is a recording")):
+            done = attempt(*words, *at)
+            self.assertEqual(done.returncode, 2, done.stderr)
+            self.assertIn(reason, done.stderr)
 
 
 if __name__ == "__main__":
