@@ -5,3 +5,45 @@
 [The last runs on real machines](deep-links-on-real-machines.md) kept up flat out, but a lost machine left gaps of seconds. Since then each cell starts from its own newest cut, and one policy decides what a sick machine loses.
 One host has no network card, disk or power of a machine's own to take away, and none of the cloud's stumbles. Do the links now hide each fault at 0.7 of a bare program's rate, and what is flat out at each size?
 64 antennas on 75 machines show what to mend, and 128 on 150 give the figures.
+
+[docs/performance.md](../../docs/performance.md#the-real-job-on-real-machines) has the runs on 150. They took 178 core-hours, and those on 75 took 88.
+
+## Flat out on 75
+
+| cluster | build | reader | rewinds | bare, just before |
+|---|---|---|---|---|
+| 1 | 4c3bce9e | 11,191; 14,452; 16,371 | 2; 3; 0 | 23,954; 29,047; 25,635 |
+| 1 | 2ecee00f, and then 4c3bce9e again | 10,926; 12,528 | 5; 4 | |
+| 2 | 4c3bce9e | 22,243 | 0 | 27,522 |
+
+We first took the half of the bare program for a regression. The earlier build was no faster on the same machines. In each of the first three runs one machine's filter bank was a whole link behind all the others, while eleven spares had no feed.
+The bare program ranks the machines, and leaves such ones out. Twice a machine that had been set aside as silent also drew its feed back, at the cost of a second rewind. [The policy](../recovery/one-policy.md) has a rule for each now.
+On 150 nothing was moved flat out, so the rule for laggards has yet to be seen at work on real machines.
+
+## Faults on 75
+
+At 11,000 rounds/s and 4c3bce9e it saved 10,986, with 5.9 s of latency. Times are in seconds. A first run on cluster 1 was lost, with the machines, before its results had been copied.
+
+| fault | longest gap | nodes that went back, of 193 | until they were back | longest wait for an acknowledgement | until on schedule |
+|---|---|---|---|---|---|
+| a node killed | 0.07 | 3 | 0.6 | 0.24 | 0 |
+| a machine frozen for 3 s | 0.07 | 5 | 2.1 | 2.57 | 4.8 |
+| power lost | 0.08 | 4 | 1.0 | 2.09 | 3.4 |
+| cut off | 0.04 | 4 | 1.2 | 2.20 | 6.2 |
+| a disk at 40 MiB/s | 0.05 | none | | 0.59 | 0 |
+| a network at 400 Mbit/s | 0.07 | 4 | 1.5 | 3.27 | 5.0 |
+| 5% loss | 0.16 | none | | 0.72 | 8.1 |
+| the coordinator frozen for 5 s | 0.09 | none | | 0.47 | 0 |
+| the output's machine frozen for 3 s | 0.85 | 3 | 0.9 | 0.56 | 2.3 |
+| a rack of five loses its power | 1.87 | 21 | 5.0 | 4.11 | over 13 |
+
+When the coordinator changed, the feed lag was forgotten, and the output ran 2.4 s ahead and emptied the links. That was mended before the run on 150.
+
+## What is left
+
+- **Acknowledgements wait up to 2.6 s, where 1.5 is the aim.** After a power cut the machine is known dead in about 0.2 s, and yet they pause for 1.36 s on both clusters. So a sender takes a second to find its new head. One host does not show it.
+- **A feed that is slow to reach its head looks like a late antenna.** On 150, m52 slowed by itself. A feed that was sent to it from m70 fell 6 s behind, and later one that it sent to m81 fell 14 s behind, with pauses of 0.2 to 1.2 s
+  between acknowledgements. That suggests lost packets on one connection, but we have no count of them. The heads were fixed, so that victims would keep theirs. Only a sender knows that it has frames waiting, and it tells nobody.
+- **Nothing hides the output's own node,** and it goes back by a whole deep link: 0.9 and 1.6 s.
+- **A machine that takes in orphans goes back too,** so a rack of ten sent 45 nodes back, where it had about 26.
+- Of the 1.8 busy cores at 13,200, the tunnels and the kernel's threads take 0.8, and the sockets 0.34.

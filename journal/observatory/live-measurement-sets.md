@@ -9,6 +9,15 @@ Unlocking one set between integrations was the other way. It was not built: an i
 Six seconds of 512 inputs, on a 32-core Zen 5 with a load of about 120 from other work, went from 13.3 s to 3.7 s, and from 12.7 to 6.7 core-seconds. The three changes were not timed apart.
 
 A wrong guess: casacore's incremental storage manager, for the columns that are the same in every row, made it slower, at 4.2 s.
-What is left is the conversion and the median of each row's weights, a fifth of the processor's time each.
+
+That was still under twice real time on an idle host. `radio/bench/measurement_set.py` writes ten seconds of 512 inputs; these are multiples of real time on a 32-core EPYC, each from its own series of turns:
+
+| | runs |
+|---|---|
+| as above | 1.77; 1.67; 1.67, and in another series 1.14 to 1.72 |
+| slices copied in one piece, where GCC had made a loop over bytes | 1.93; 1.98; 1.63 |
+| UVW, WEIGHT and SIGMA in tiles, and the SHA-256 on a thread of its own | 2.21; 2.19; 2.19 |
+
+By a profile on a busy host, the tiles took the writing thread from 0.55 to 0.32 s for each second, and the hash took the reading thread from 0.52 to 0.39.
 
 Python's decoder is the same C++, so its values are those of the set.
