@@ -22,7 +22,7 @@ On 150 nothing was moved flat out, so the rule for laggards has yet to be seen a
 
 ## Faults on 75
 
-At 11,000 rounds/s and 4c3bce9e it saved 10,986, with 5.9 s of latency. Times are in seconds. A first run on cluster 1 was lost, with the machines, before its results had been copied.
+At 11,000 rounds/s and 4c3bce9e it saved 10,986, with 5.9 s of latency. Times are in seconds. A first run on cluster 1 was lost, with the machines, before its results had been copied; so were the digests of the two runs with no bare figure, whose bytes are therefore unchecked.
 
 | fault | longest gap | nodes that went back, of 193 | until they were back | longest wait for an acknowledgement | until on schedule |
 |---|---|---|---|---|---|
@@ -41,7 +41,8 @@ When the coordinator changed, the feed lag was forgotten, and the output ran 2.4
 
 ## What is left
 
-- **Acknowledgements wait up to 2.6 s, where 1.5 is the aim.** After a power cut the machine is known dead in about 0.2 s, and yet they pause for 1.36 s on both clusters. So a sender takes a second to find its new head. One host does not show it.
+- **Acknowledgements wait up to 2.6 s, where 1.5 is the aim.** A silent machine is given 1.1 s, since the links hide that. But they hide nothing from its feed, whose acknowledgements pause for 1.4 s after a power cut.
+  We first blamed the sender for that second, having misread when the cut began. After a freeze they pause for 0.6 s more, which is not explained, and which one host does not show.
 - **A feed that is slow to reach its head looks like a late antenna.** On 150, m52 slowed by itself. A feed that was sent to it from m70 fell 6 s behind, and later one that it sent to m81 fell 14 s behind, with pauses of 0.2 to 1.2 s
   between acknowledgements. That suggests lost packets on one connection, but we have no count of them. The heads were fixed, so that victims would keep theirs. Only a sender knows that it has frames waiting, and it tells nobody.
 - **Nothing hides the output's own node,** and it goes back by a whole deep link: 0.9 and 1.6 s.
