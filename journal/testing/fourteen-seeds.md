@@ -32,3 +32,6 @@ It went on, or was reopened wider, except where no two machines with room could 
 
 One of CI's own seeds then found a recovery that never ended. A plan was being written when etcd was lost, and reached the disk after the recovery had taken that run in. The machine offered it, the coordinator had no need of it, and so the map did not change.
 But the machine judged its files only when the map changed, and went on offering. It now judges such a file at once. `LateWrite` is the test; 3 of its 26 moments fail without the fix.
+
+A change elsewhere then failed the test of a slow disk that should keep its own log. That was no bad luck: 10 of 16 other seeds failed it too. The disk lost its head 1.7 s after its other logs, while it was still working off what had been queued for those.
+A flat 3 s for that mended 8 of the 10, but held up a run with shallow links. It now gets as long as a recovering cell does, which follows from the links, unless its backlog is full. That rule was not run on the 16.

@@ -168,7 +168,10 @@ Suspects::Signs Suspects::find_signs(const Plan& plan, const RunReports& reports
     MovingAverage& lately = backlogs_.try_emplace(id, kPatience).first->second;
     lately.add(percent, elapsed);
     const bool is_excused = percent + 1 < lately.value() || reports.is_late(id);  // It is gaining, or it stands still.
-    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = {least, is_excused ? 0 : percent / kHalfFullPercent};
+    // It may still be working off the writes of logs that it has lost, and gets as long as a cell that recovers.
+    const bool may_recover = reports.is_too_slow_to_follow(id) && percent < 100;
+    const Duration wait = std::max<Duration>(least, may_recover ? kPatiencesToRecover * plan.patience_with(id) : 0s);
+    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = {wait, is_excused ? 0 : percent / kHalfFullPercent};
   }
   // Deep buffers can hide a lossy head from the graph, but not from its antenna. A quorum waits for no one disk.
   for (const MachineId id : slow_to_commit(plan, reports, elapsed)) {
