@@ -6,7 +6,7 @@
 One host has no network card, disk or power of a machine's own to take away, and none of the cloud's stumbles. Do the links now hide each fault at 0.7 of a bare program's rate, and what is flat out at each size?
 64 antennas on 75 machines show what to mend, and 128 on 150 give the figures.
 
-[docs/performance.md](../../docs/performance.md#the-real-job-on-real-machines) has the runs on 150. They took 178 core-hours, and those on 75 took 88.
+[docs/performance.md](../../docs/performance.md#the-real-job-on-real-machines) has the runs of 3c5bf2ec. Those on 150 took 178 core-hours, and those on 19 and 75 took 117.
 
 ## Flat out on 75
 
@@ -15,10 +15,11 @@ One host has no network card, disk or power of a machine's own to take away, and
 | 1 | 4c3bce9e | 11,191; 14,452; 16,371 | 2; 3; 0 | 23,954; 29,047; 25,635 |
 | 1 | 2ecee00f, and then 4c3bce9e again | 10,926; 12,528 | 5; 4 | |
 | 2 | 4c3bce9e | 22,243 | 0 | 27,522 |
+| 3 | 3c5bf2ec | 22,764; 29,259; 29,660 | 0; 0; 0 | 16,938; 28,368; 33,491 |
 
 We first took the half of the bare program for a regression. The earlier build was no faster on the same machines. In each of the first three runs one machine's filter bank was a whole link behind all the others, while eleven spares had no feed.
 The bare program ranks the machines, and leaves such ones out. Twice a machine that had been set aside as silent also drew its feed back, at the cost of a second rewind. [The policy](../recovery/one-policy.md) has a rule for each now.
-On 150 nothing was moved flat out, so the rule for laggards has yet to be seen at work on real machines.
+On cluster 3 and on 150 nothing was moved flat out. So the rule for laggards has yet to be seen at work on real machines, and the better ratio there may be the draw of machines.
 
 ## Faults on 75
 

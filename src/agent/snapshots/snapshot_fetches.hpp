@@ -23,7 +23,8 @@ class SnapshotFetches {
     std::erase_if(idle_, [&](const auto& idle) { return loop_.now() - idle.second.since > kLongestIdle; });
     waiting_.assign(orders.begin(), orders.end());
     // One that may never be answered in full must not hold up the rest.
-    std::ranges::stable_partition(waiting_, [&](const auto& order) { return !came_short_.contains(key_of(order)); });
+    std::stable_partition(waiting_.begin(), waiting_.end(),
+                          [&](const auto& order) { return !came_short_.contains(key_of(order)); });
     start_some();
   }
 
