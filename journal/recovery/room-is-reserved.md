@@ -26,6 +26,7 @@ The disk holds the sum of the requests in one preallocated file with no name (`l
 - **A loan costs the logs nothing.** A checkpoint takes the reserve before the logs' last 8 MiB, and the reserve is then refilled only from room that is freed.
   Grants are made by each machine, so a checkpoint can begin in kept room and never be completed, because another machine was refused. At first such a checkpoint took all that was free, and the refill took the rest.
   `agents_on_one_disk_share_its_room.py retain` then stood for good with under 1 MiB of output left to write: once in a full test run, and for over 12 s in 20 of 24 runs with twelve at once on eight cores. With the rule, none of 36 did. A first version let the refill take the last room if that made the reserve whole, and still stood in 2 of 24.
+  **It is not gone.** After [cuts at fixed rounds](cuts-at-fixed-rounds.md) the test stood again, at round 1,300, in one of three full test runs. That has not been traced.
   Giving the checkpoint up after a while would also have ended the wait, but needs a timer, and begins again with the next cut.
 - **The file grows by 2 MiB at a time, beside the writers,** so that a large request does not pass for a hung disk, and agents on one disk see each other.
 
