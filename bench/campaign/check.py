@@ -1,5 +1,7 @@
 """Computes what each trial's graph must give for its antennas' noise, and compares that with what the reader got."""
 import collections
+import io
+import itertools
 import json
 import os
 import re
@@ -7,40 +9,47 @@ import subprocess
 import tempfile
 import tomllib
 from pathlib import Path
-from typing import IO
 
 import noise
 import reader
 
 LABEL_HEADING_BYTES = 8  # Its tag and its design.
+ON_ALL_CORES = ["--threads", str(max(2, len(os.sched_getaffinity(0))))]
 
 
 def run(options):
     alike = collections.defaultdict(list)
     for path in options.results:
         result = json.loads(path.read_text())
-        for output, digests in result["digests"].items():
-            alike[result["graph"], result["seed"], output].append((path, digests))
+        alike[result["graph"], result["seed"]] += [(path, output, digests) for output, digests in result["digests"].items()]
     wrong = False
-    for (graph, seed, output), trials in alike.items():
-        right = right_digests(options, graph, seed, output, max(len(digests) for _, digests in trials))
-        for path, digests in trials:
-            same = next((block for block, digest in enumerate(digests) if right[block:block + 1] != [digest]), len(digests))
-            verdict = "nothing was read" if not digests else "all right" if same == len(digests) else "then WRONG BYTES"
-            print(f"{path}: {output}: {same * reader.BLOCK_ROUNDS} rounds, {verdict}", flush=True)
-            wrong |= verdict != "all right"
+    for (graph, seed), reads in alike.items():
+        right = list(right_digests(options, graph, seed, max(len(digests) for _, _, digests in reads)))
+        for path, output, digests in reads:
+            wrong |= not judge(f"{path}: {output}", digests, [block[output] for block in right])
     return int(wrong)
 
 
-def right_digests(options, graph, seed, output, blocks):
-    rounds = str(blocks * reader.BLOCK_ROUNDS)
+def judge(name: str, digests: list[str], right: list[str]) -> bool:
+    same = next((block for block, digest in enumerate(digests) if right[block:block + 1] != [digest]), len(digests))
+    verdict = "nothing was read" if not digests else "all right" if same == len(digests) else "then WRONG BYTES"
+    print(f"{name}: {same * reader.BLOCK_ROUNDS} rounds, {verdict}", flush=True)
+    return verdict == "all right"
+
+
+def right_digests(options, graph, seed, blocks):
+    """For each block, that of every output."""
+    sizes = noise.frame_sizes(graph)[1]
     with tempfile.TemporaryDirectory() as scratch:
         path = write_graph_without_feeds(Path(scratch), graph, seed, options.include)
-        command = ["reference", path, "--rounds", rounds, "--output", output, "--threads", str(len(os.sched_getaffinity(0)))]
-        frame_bytes = noise.frame_sizes(graph)[1][output]
-        heading = label_heading(options.tidelock, Path(scratch), graph, output)
-        with subprocess.Popen([options.tidelock, *command], stdout=subprocess.PIPE) as process:
-            return list(reader.digests(Relabelled(process.stdout, frame_bytes, heading), frame_bytes))
+        headings = {output: label_heading(options.tidelock, Path(scratch), graph, output) for output in sizes}
+        command = [options.tidelock, "reference", path, "--rounds", str(blocks * reader.BLOCK_ROUNDS), *ON_ALL_CORES]
+        with subprocess.Popen(command + [f"--output={output}" for output in sizes], stdout=subprocess.PIPE) as process:
+            for _ in range(blocks):
+                frames = collections.defaultdict(list)
+                for _, (output, size) in itertools.product(range(reader.BLOCK_ROUNDS), sizes.items()):
+                    frames[output] += [headings[output], process.stdout.read(size)[len(headings[output]):]]
+                yield {output: next(reader.digests(io.BytesIO(b"".join(frames[output])), size), None) for output, size in sizes.items()}
 
 
 def label_heading(tidelock: Path, folder: Path, graph: str, output: str) -> bytes:
@@ -51,20 +60,7 @@ def label_heading(tidelock: Path, folder: Path, graph: str, output: str) -> byte
         return b""
     (folder / "true.toml").write_text(graph)
     return subprocess.check_output([tidelock, "reference", folder / "true.toml", "--synthetic", "1", "--rounds", "1",
-                                    "--output", output])[:LABEL_HEADING_BYTES]
-
-
-class Relabelled:
-    """A stream of frames, each with its first bytes replaced."""
-
-    def __init__(self, stream: IO[bytes], frame_bytes: int, heading: bytes) -> None:
-        self.stream, self.frame_bytes, self.heading, self.rest = stream, frame_bytes, heading, b""
-
-    def read(self, most: int) -> bytes:
-        if not self.rest and (frame := self.stream.read(self.frame_bytes)):
-            self.rest = self.heading + frame[len(self.heading):]
-        taken, self.rest = self.rest[:most], self.rest[most:]
-        return taken
+                                    "--output", output, *ON_ALL_CORES])[:LABEL_HEADING_BYTES]
 
 
 def write_graph_without_feeds(folder, graph, seed, include):

@@ -1,9 +1,37 @@
 #include "graph/reference_run.hpp"
 
+#include <algorithm>
+#include <limits>
+#include <utility>
+
 #include "graph/shared_thread.hpp"
 #include "reference/reference.hpp"
 
 namespace tidelock {
+namespace {
+
+// How many rounds behind the outputs each node may run, such that no step reads what it writes. A link then holds only
+// what is left of its delay. See journal/testing/checking-a-campaign.md.
+std::vector<Round> greatest_lags(const Graph& graph, Round step) {
+  constexpr Round kUnknown = std::numeric_limits<Round>::max() / 2;
+  std::vector<Round> lags(graph.nodes.size(), kUnknown);
+  const auto relax = [&] {
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (const LinkSpec& link : graph.links) {
+        const Round most = lags[link.to] + link.delay - step;
+        has_changed |= most < lags[link.from];
+        lags[link.from] = std::min(lags[link.from], most);
+      }
+    }
+  };
+  for (const LogSpec& output : graph.outputs) lags[output.node] = 0;
+  relax();
+  std::ranges::replace(lags, kUnknown, Round{0});  // Those that lead to no output.
+  relax();
+  return lags;
+}
+
+}  // namespace
 
 FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed) {
   return [feeds = graph.feeds, seed](LogId feed, Round round, std::span<std::byte> frame) {
@@ -21,8 +49,12 @@ ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSourc
   for (const LinkSpec& link : graph.links) most_rounds_ = std::min<Round>(most_rounds_, link.delay);
   for (LogId log = 0; log < graph.log_count(); ++log) channels_.push_back({{most_rounds_, graph.log(log).frame_bytes}});
   // With a step's frames more than the delay, a step never writes what it reads, so the order of nodes is free.
-  for (const LinkSpec& link : graph.links)
-    channels_.push_back({{link.delay + most_rounds_, link.frame_bytes}, link.delay});
+  const std::vector<Round> lags =
+      most_rounds > 1 ? greatest_lags(graph, most_rounds_) : std::vector<Round>(nodes_.size());
+  for (const LinkSpec& link : graph.links) {
+    const Round held = link.delay + lags[link.to] - lags[link.from];
+    channels_.push_back({{held + most_rounds_, link.frame_bytes}, link.delay});
+  }
 
   for (LogId feed = 0; feed < feed_count_; ++feed) nodes_[graph.feeds[feed].node].input_channels.push_back(feed);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -30,6 +62,7 @@ ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSourc
     Node& node = nodes_[id];
     const StageType* type = catalog.find(spec.stage);
     TL_ASSERT(type);
+    node.lag = lags[id];
     node.stage = make_for_shared_thread(*type, setup_of(graph, id));
     for (const LinkId link : spec.inputs) node.input_channels.push_back(graph.log_count() + link);
     for (const LinkId link : spec.links) node.port_channels.push_back(graph.log_count() + link);
@@ -50,18 +83,18 @@ void ReferenceRun::step() {
 
 void ReferenceRun::step(Round rounds, const std::function<void(const std::function<void(NodeId)>&)>& for_each) {
   TL_ASSERT(rounds <= most_rounds_);
-  for (Round round = round_; round < round_ + rounds; ++round) {
-    for (LogId feed = 0; feed < feed_count_; ++feed) feeds_(feed, round, channels_[feed].frames[round].as<std::byte>());
-  }
-  for_each([&](NodeId node) {
-    for (Round round = round_; round < round_ + rounds; ++round) step(nodes_[node], round);
+  for_each([&](NodeId id) {
+    Node& node = nodes_[id];
+    for (Round round = std::max(round_, node.lag); round < round_ + rounds; ++round) step(node, round - node.lag);
   });
   round_ += rounds;
 }
 
 void ReferenceRun::step(Node& node, Round round) {
   for (std::size_t i = 0; i < node.inputs.size(); ++i) {
-    const PortFrame frame = channels_[node.input_channels[i]].frames[round];
+    const std::size_t channel = node.input_channels[i];
+    const PortFrame frame = channels_[channel].frames[round];
+    if (channel < feed_count_) feeds_(static_cast<LogId>(channel), round, frame.as<std::byte>());
     node.inputs[i] = {frame.data, frame.size};
   }
   for (std::size_t i = 0; i < node.ports.size(); ++i) {

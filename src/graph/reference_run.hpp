@@ -18,13 +18,15 @@ FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed);
 class ReferenceRun {
  public:
   // `feeds` may be empty if the graph has none. Keeps no reference to the graph or the catalog.
-  // It has room for steps of up to `most_rounds`, or the shortest delay if that is less.
+  // It has room for steps of up to `most_rounds`, or the shortest delay if that is less. With more than 1, only
+  // the outputs' nodes are sure to be at round(): the others lag as far as their links allow.
   ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds = {}, Round most_rounds = 1);
 
   void step();                            // Runs one round of every node.
   Round round() const { return round_; }  // Rounds finished.
   Round most_rounds() const { return most_rounds_; }
   // Runs several rounds. `for_each` must call its task once for each node, in any order and on any threads.
+  // The feeds are asked on those threads.
   void step(Round rounds, const std::function<void(const std::function<void(NodeId)>&)>& for_each);
 
   // The frames of the last step, valid until the next. `output` is a position among the graph's outputs.
@@ -44,6 +46,7 @@ class ReferenceRun {
   };
   struct Node {
     std::unique_ptr<Stage> stage;
+    Round lag = 0;
     std::vector<std::size_t> input_channels;
     std::vector<std::size_t> port_channels;
     std::vector<InputFrame> inputs;

@@ -17,7 +17,7 @@ namespace {
 
 struct Options {
   std::string graph;
-  std::string output;
+  std::vector<std::string> outputs;
   Round rounds = 0;
   std::optional<std::uint32_t> synthetic;
   unsigned threads = 1;
@@ -52,7 +52,9 @@ int print_output(const Options& options) {
   std::FILE* const frames = fdopen(or_fail(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 3), "open the output"), "w");
   if (frames == nullptr || dup2(STDERR_FILENO, STDOUT_FILENO) < 0) throw Failure("cannot open the output");
   const auto [graph, catalog] = load_graph(options.graph);
-  const std::uint32_t output = find_output(graph, options.output);
+  std::vector<std::uint32_t> outputs;
+  outputs.reserve(options.outputs.size());
+  for (const std::string& name : options.outputs) outputs.push_back(find_output(graph, name));
   if (!graph.feeds.empty() && !options.synthetic) {
     throw BadInput(fmt::format("nothing feeds '{}'; add --synthetic SEED", graph.feeds[0].name));
   }
@@ -63,8 +65,10 @@ int print_output(const Options& options) {
     run.step(std::min(run.most_rounds(), options.rounds - first),
              std::bind_front(share_out, graph.nodes.size(), options.threads));
     for (Round round = first; round < run.round(); ++round) {
-      const ByteView frame = run.output(output, round);
-      std::fwrite(frame.data(), 1, frame.size(), frames);
+      for (const std::uint32_t output : outputs) {
+        const ByteView frame = run.output(output, round);
+        std::fwrite(frame.data(), 1, frame.size(), frames);
+      }
     }
   }
   const bool has_failed = std::ferror(frames) != 0;
@@ -76,7 +80,9 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("graph", options->graph, "The graph file")->required();
   app.add_option("--rounds", options->rounds, "How many rounds to run")->required()->check(is_round());
-  app.add_option("--output", options->output, "The output to print")->required();
+  app.add_option("--output", options->outputs, "The output to print; repeat it for a frame of each in turn")
+      ->required()
+      ->allow_extra_args(false);
   app.add_option("--synthetic", options->synthetic, "Feed every input node with noise from this seed");
   // Four threads ran a correlator of 32 inputs 1.7 to 3.2 times as fast. Off, since a plugin whose stages share a
   // variable would then race. Turn it on for large graphs. See journal/testing/checking-a-campaign.md.
