@@ -53,6 +53,7 @@ present ones. Begin with the first four.
 - [The baseline, and its figures](frames/baseline.md)
 - [Quiet, deep links, and a few watchers](frames/quiet-deep-links.md), and [on real machines](frames/deep-links-on-real-machines.md), after [shallow ones](frames/shallow-links-on-real-machines.md)
 - [Faults on real machines](frames/faults-on-real-machines.md)
+- [The whole array](frames/the-whole-array.md)
 - [One host, after the crew, the fixed cuts and the policy](frames/one-host-after-the-crew.md)
 - [Figures of earlier commits](frames/earlier-figures.md)
 - [Nodes see only shared memory; a relay owns the sockets](frames/relay-or-sockets-in-nodes.md)

@@ -62,6 +62,7 @@ def main():
                               "After a power cut, run the same command there again")
     command.add_argument("--victim-coordinates", action="store_true", help="the first of them, and not the first host")
     command.add_argument("--freeze", nargs="+", metavar=("NODE", "SECONDS"), help="stop that node for each of these times in turn")
+    command.add_argument("--audit", type=int, metavar="ROUNDS", help="afterwards, stop the run and audit so many of its last rounds")
     command.set_defaults(action=trial.run)
 
     command = commands.add_parser("strikes", help="what each fault cost a trial that had a rate")

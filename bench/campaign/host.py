@@ -9,7 +9,8 @@ import subprocess
 import time
 import urllib.request
 
-PATIENCE_S = 45
+PATIENCE_S = 120
+ASKED_EACH_SECOND = 500  # Of etcd, by all hosts together.
 PORTS_FOR_EACH_HOST = 6
 
 
@@ -18,6 +19,7 @@ class Host(contextlib.ExitStack):
         super().__init__()
         self.options, self.hosts, self.me = options, options.hosts, options.me
         self.machines = range(1, len(self.hosts))
+        self.pause_s = max(0.2, len(self.hosts) / ASKED_EACH_SECOND)
         self.dir = options.dir / f"{options.name}-{self.me}"
         self.etcd = f"http://{self.hosts[0]}:{self.port(0, 2)}"
 
@@ -61,7 +63,7 @@ class Host(contextlib.ExitStack):
             except OSError as error:
                 if key != "open" and isinstance(getattr(error, "reason", None), ConnectionRefusedError):
                     break  # The first host has ended.
-            time.sleep(0.2)
+            time.sleep(self.pause_s if self.me else 0.2)
         raise SystemExit(f"gave up on '{key}' at {self.etcd}")
 
     def save(self, result):

@@ -17,6 +17,8 @@ ON_SCHEDULE_S = 0.25  # Later than usual by no more than this.
 
 def clocks(trace_text, status):
     lines = trace_text.split("\n")[:-1]
+    if len(lines) < 3:
+        return None
     heading, *samples = map(json.loads, [lines[0], *lines[1::1 + len(lines) // MOST_SAMPLES]])
     ticks, stalled = (samples[-1][key] - samples[0][key] for key in ("ticks", "stalled_ticks"))
     bounds = [link["bound"] for link in heading["links"]]

@@ -27,7 +27,8 @@ def acknowledgements(result):
 
 def clocks(result):
     seen, status = result["clocks"], result["status"]
-    yield (f"  clocks: {seen['stalled']:.1%} of {seen['ticks_a_second']:.0f} ticks/s stalled, {seen['centred']:.0%} centred, "
+    yield "  clocks: not traced" if not seen else (
+           f"  clocks: {seen['stalled']:.1%} of {seen['ticks_a_second']:.0f} ticks/s stalled, {seen['centred']:.0%} centred, "
            f"{max(link['peak'] / link['bound'] for link in status['links']):.0%} of a bound at the peak; at the end, "
            + "; ".join(f"{count}: {state}" for state, count in seen["states"].items()))
     if waits := result.get("latencies_ms"):

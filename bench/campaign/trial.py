@@ -12,7 +12,7 @@ import pacing
 import report
 import usage
 from antenna import Antenna
-from host import Host, sleep_until
+from host import PATIENCE_S, Host, sleep_until
 from reader import Reader
 
 # Acknowledgements go on while the graph lags. So flat out the antennas keep this near the reader, or they would take
@@ -20,6 +20,10 @@ from reader import Reader
 LEAD_ROUNDS = 12_000
 SENT_BY_A_HEAD = 2.3  # Times its feed: the shards, and what its node sends on.
 LAST_LOOK_S = 0.3  # Before the antennas stop.
+MANY_LINKS = 20_000  # To read them all would then hold up the coordinator, and this process's readers.
+SPARSE_TRACE_S = 10
+TOLD_EACH_SECOND = 10_000  # Hosts, of the reader's progress.
+STRAGGLERS_S = 10  # After the end. A machine that has handed in no figures by then is lost.
 
 
 class Schedule:
@@ -51,11 +55,13 @@ class Trial(Host):
         super().__init__(options)
         self.graph = options.graph.read_text()
         self.feeds, self.outputs = noise.frame_sizes(self.graph)
+        self.has_many_links = self.graph.count("[[link]]") > MANY_LINKS
 
     def tidelock(self, *words):
         return [self.options.tidelock, *map(str, words), "--etcd", self.etcd, "--key", self.options.key]
 
-    def status(self, *options):
+    def status(self, *options, links=False):
+        options += ("--no-links",) * (self.has_many_links and not links)
         return json.loads(subprocess.check_output(self.tidelock("status", "--json", *options)))
 
     def start_agent(self, *options):
@@ -79,7 +85,7 @@ class Trial(Host):
 
     def take_part(self):
         self.send_antennas("night", self.start_own_agent())
-        self.wait_for("over")
+        self.wait_for("over", patience_s=600)
 
     def send_antennas(self, run, agent, **patience):
         pool_fd = os.memfd_create("noise")
@@ -102,38 +108,51 @@ class Trial(Host):
     def lead(self):
         if not self.options.victim_coordinates:
             self.start_agent("--coordinate-only")
-        result, _ = self.observe("night", self.options.rate)
+        result, reader = self.observe("night", self.options.rate)
         self.save(result)
         print(report.describe(result), flush=True)
+        if self.options.audit:
+            self.audit_last(self.options.audit, reader.rounds())
         self.finish()
+
+    def audit_last(self, rounds, end):
+        subprocess.run(self.tidelock("stop"), check=True)
+        began, end = time.time(), min(end, self.status()["round"])
+        subprocess.run(self.tidelock("audit", "--run", "night", "--from", max(0, end - rounds), "--to", end), check=True)
+        print(f"  audited in {time.time() - began:.1f} s", flush=True)
 
     def finish(self):
         self.post("over", True)
-        time.sleep(1)  # For the others to hear of it.
+        time.sleep(1 + self.pause_s)  # For the others to hear of it.
 
     def observe(self, run, rate, on_end=lambda: None):
         """Gives the figures, and the reader that got least."""
         agents = len(self.hosts) - self.options.victim_coordinates
         subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", agents, "--rate", rate,
-                                     "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
-        senders = choose_senders(self.status(), self.bandwidths(), self.options.remote)
-        schedule = Schedule(self.options, rate, time.time() + 1.5)
-        freezes = pacing.plan_freezes(self.options, self.status(), schedule)
+                                     "--retain", self.options.retain, "--wait", PATIENCE_S, *self.options.submit.split()), check=True)
+        status = self.status()
+        senders = choose_senders(status, self.bandwidths(), self.options.remote)
+        schedule = Schedule(self.options, rate, time.time() + 1.1 + 2 * self.pause_s)
+        freezes = pacing.plan_freezes(self.options, status, schedule)
         self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders, "freezes": freezes})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
         events = []
         threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
-        self.tell_progress(readers.values(), schedule.counted_from)
+        if not schedule.rate:
+            threading.Thread(target=self.tell_progress, args=[readers.values(), schedule.end], daemon=True).start()
+        sleep_until(schedule.counted_from)
         began = (time.time(), slowest_node(self.status()))
         trace_path = self.options.out / f"{self.options.name}-{run}.jsonl"
         with open(trace_path, "w") as file:
-            self.start("trace", self.tidelock("trace", "--seconds", self.options.seconds - LAST_LOOK_S), stdout=file)
-        self.tell_progress(readers.values(), schedule.end - LAST_LOOK_S)
+            self.start("trace", self.tidelock("trace", "--seconds", self.options.seconds - LAST_LOOK_S,
+                                              *["--every", min(SPARSE_TRACE_S, self.options.seconds / 2)] * self.has_many_links), stdout=file)
+        sleep_until(schedule.end - LAST_LOOK_S)
         asked_at, status = time.time(), self.status()
-        self.tell_progress(readers.values(), schedule.end)
+        sleep_until(schedule.end)
         on_end()
-        machines = [self.wait_for(f"{run}/figures/{machine}") for machine in self.machines]
+        machines = list(self.gather_figures(run, schedule.end + STRAGGLERS_S))
+        status["links"] = status["links"] or self.status(links=True)["links"]
         slowest = min(readers.values(), key=Reader.rounds)
         seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
         result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
@@ -151,6 +170,11 @@ class Trial(Host):
             result["freezes"] = [pacing.aftermath(freeze, reader, schedule) for freeze in freezes]
         return result, slowest
 
+    def gather_figures(self, run, until):
+        for machine in self.machines:
+            with contextlib.suppress(SystemExit):
+                yield self.wait_for(f"{run}/figures/{machine}", max(0.1, until - time.time())) | {"host": machine}
+
     def gather_events(self, events, until):
         """Status keeps only the latest."""
         while time.time() < until:
@@ -164,7 +188,7 @@ class Trial(Host):
             while time.time() < until:
                 for address in addresses:
                     news.sendto(b"%d" % min(reader.rounds() for reader in readers), address)
-                time.sleep(0.01)
+                time.sleep(max(0.01, len(addresses) / TOLD_EACH_SECOND))
 
 
 def slowest_node(status):

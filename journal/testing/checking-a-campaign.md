@@ -17,3 +17,13 @@ The check also took one core: 128 antennas for five minutes would have been hour
 `correlator --inputs 32 --machines 38 --simulate`, 8,000 rounds, on four cores of a busy host, in turn: 6.4, 6.3 and 7.8 s with one thread, and 3.8, 2.5 and 2.4 s with four. The bytes were the same.
 
 A trial now sends each antenna from the machine that logs it, as an observatory does, and counts no loopback traffic as the network's.
+
+## The whole array
+
+Its links hold 63 GB of frames at their delays, it has three outputs, and `reference` printed one. Three minutes of it would have taken a day of one core.
+
+- **Nodes lag.** With threads, each node now runs as far behind the outputs as its links allow, so a link holds two steps and not its delay. The first rounds, which see only zeros, cost next to nothing.
+- **`--output` can be repeated,** so one pass serves all three.
+- **Steps of several rounds,** for stages that take them. Round by round, each of 131,072 thin links was a cache miss at both ends, and a round took about 10 ms of a busy host's cores.
+
+Without threads it still goes round by round with no lag, and a test compares the two on random graphs with cycles.

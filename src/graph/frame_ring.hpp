@@ -15,6 +15,8 @@ class FrameRing {
   PortFrame operator[](Round round) {
     return PortFrame{reinterpret_cast<std::byte*>(lines_.data()), frame_bytes_}.later(round % frames_);
   }
+  // How many frames follow one another in memory, from that round's on.
+  std::size_t in_a_row(Round round) const { return frames_ - round % frames_; }
 
  private:
   struct alignas(64) Line {

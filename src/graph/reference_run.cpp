@@ -63,6 +63,7 @@ ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSourc
     const StageType* type = catalog.find(spec.stage);
     TL_ASSERT(type);
     node.lag = lags[id];
+    node.most_rounds = std::min<Round>(type->most_rounds, kMostRoundsInAStep);
     node.stage = make_for_shared_thread(*type, setup_of(graph, id));
     for (const LinkId link : spec.inputs) node.input_channels.push_back(graph.log_count() + link);
     for (const LinkId link : spec.links) node.port_channels.push_back(graph.log_count() + link);
@@ -85,23 +86,30 @@ void ReferenceRun::step(Round rounds, const std::function<void(const std::functi
   TL_ASSERT(rounds <= most_rounds_);
   for_each([&](NodeId id) {
     Node& node = nodes_[id];
-    for (Round round = std::max(round_, node.lag); round < round_ + rounds; ++round) step(node, round - node.lag);
+    for (Round round = std::max(round_, node.lag); round < round_ + rounds;)
+      round += step(node, round - node.lag, round_ + rounds - round);
   });
   round_ += rounds;
 }
 
-void ReferenceRun::step(Node& node, Round round) {
-  for (std::size_t i = 0; i < node.inputs.size(); ++i) {
-    const std::size_t channel = node.input_channels[i];
-    const PortFrame frame = channels_[channel].frames[round];
-    if (channel < feed_count_) feeds_(static_cast<LogId>(channel), round, frame.as<std::byte>());
-    node.inputs[i] = {frame.data, frame.size};
-  }
+Round ReferenceRun::step(Node& node, Round round, Round most) {
+  Round rounds = std::clamp<Round>(node.most_rounds, 1, most);
   for (std::size_t i = 0; i < node.ports.size(); ++i) {
     Channel& channel = channels_[node.port_channels[i]];
     node.ports[i] = channel.frames[round + channel.delay];
+    rounds = std::min<Round>(rounds, channel.frames.in_a_row(round + channel.delay));
   }
-  node.stage->step({round, node.inputs, node.ports});
+  for (std::size_t i = 0; i < node.inputs.size(); ++i) {
+    const std::size_t channel = node.input_channels[i];
+    const PortFrame frame = channels_[channel].frames[round];
+    node.inputs[i] = {frame.data, frame.size};
+    rounds = std::min<Round>(rounds, channels_[channel].frames.in_a_row(round));
+    // A feed is its node's only input.
+    for (Round later = 0; channel < feed_count_ && later < rounds; ++later)
+      feeds_(static_cast<LogId>(channel), round + later, frame.later(later).as<std::byte>());
+  }
+  node.stage->step({round, node.inputs, node.ports, rounds});
+  return rounds;
 }
 
 ByteView ReferenceRun::output(std::uint32_t output) const {

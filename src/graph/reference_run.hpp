@@ -47,12 +47,13 @@ class ReferenceRun {
   struct Node {
     std::unique_ptr<Stage> stage;
     Round lag = 0;
+    Round most_rounds = 1;
     std::vector<std::size_t> input_channels;
     std::vector<std::size_t> port_channels;
     std::vector<InputFrame> inputs;
     std::vector<PortFrame> ports;
   };
-  void step(Node& node, Round round);
+  Round step(Node& node, Round round, Round most);  // Returns how many rounds it took.
 
   std::vector<Channel> channels_;  // The logs by LogId, then the links.
   std::vector<Node> nodes_;

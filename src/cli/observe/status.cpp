@@ -16,16 +16,24 @@ struct Options {
   ClusterOptions cluster;
   bool json = false;
   bool watch = false;
+  bool no_links = false;
+
+  bool prints_links() const { return json && !no_links; }
 };
 
-void print(const Status& status, bool json) {
-  fmt::print("{}", json ? to_json(status) + "\n" : to_text(status));
+void print(Status status, const Options& options) {
+  if (options.no_links) status.links.clear();
+  fmt::print("{}", options.json ? to_json(status) + "\n" : to_text(status));
   std::fflush(stdout);
 }
 
-Status fetch(const ClusterOptions& cluster) {
+// Every link of a large graph costs the coordinator far more than the rest.
+Request question(bool shows_links) { return shows_links ? Request{} : Request{.links_of = kNoLinks}; }
+
+Status fetch(const Options& options) {
+  const ClusterOptions& cluster = options.cluster;
   const ClusterAccess access = cluster.resolve();
-  return cluster.is_stopped() ? load_last_status(cluster) : ClientSession(access).ask({});
+  return cluster.is_stopped() ? load_last_status(cluster) : ClientSession(access).ask(question(options.prints_links()));
 }
 
 // The terminal's spare screen, for as long as this exists.
@@ -54,12 +62,12 @@ void watch(const Options& options, Status& status) {
     for (; !options.cluster.is_stopped(); session.run_for(screen ? 500ms : 1s)) {
       std::string silence;
       try {
-        view.update(status = session.ask({}, 2s));
+        view.update(status = session.ask(question(screen || options.prints_links()), 2s));
       } catch (const Failure& failure) {
         silence = failure.what();
       }
       if (screen) screen->show(view, silence);
-      if (!screen) silence.empty() ? print(status, options.json) : fmt::print(stderr, "{}\n", silence);
+      if (!screen) silence.empty() ? print(status, options) : fmt::print(stderr, "{}\n", silence);
     }
     status = load_last_status({.dir = options.cluster.dir, .run = {.run = status.run}});
   } catch (const Interrupted&) {
@@ -70,11 +78,13 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_flag("--json", options->json, "Print everything, as JSON");
+  app.add_flag("--no-links", options->no_links, "But leave out the links, which are most of a large graph's")
+      ->needs("--json");
   app.add_flag("--watch", options->watch, "Keep showing it, until Ctrl-C");
   return [options] {
-    Status status = fetch(options->cluster);
+    Status status = fetch(*options);
     if (options->watch && !options->cluster.is_stopped()) watch(*options, status);
-    print(status, options->json);
+    print(status, *options);
     return 0;
   };
 }

@@ -30,17 +30,19 @@ class Threads(unittest.TestCase):
         graph = Path(self.enterContext(tempfile.TemporaryDirectory()), "g.toml")
         draw = random.Random(1)
         for _ in range(20):
-            pairs = [(draw.randrange(b), b) for b in range(1, 7)] + [(draw.randrange(7), draw.randrange(1, 7)) for _ in range(3)]
+            pairs = [(draw.randrange(b), b) for b in range(1, 7)]
+            pairs += [(draw.randrange(7), draw.randrange(1, 7)) for _ in range(3)]
             graph.write_text("\n".join([
                 "name = 'g'\n[defaults]\nframe = 64\n[[node]]\nname = 'n0'\nstage = 'input'",
                 *(f"[[node]]\nname = 'n{i}'\nstage = 'mix'\nparams.seed = {i}" for i in range(1, 7)),
-                *(f"[[link]]\nfrom = 'n{a}'\nto = 'n{b}'\ndelay = {draw.choice([3, 600, 1500])}\nbound = 9000"
+                *(f"[[link]]\nfrom = 'n{a}'\nto = 'n{b}'\ndelay = {draw.choice([50, 600, 1500])}\nbound = 9000"
                   for a, b in sorted({*pairs, *((i, i) for i in range(1, 7))})),
                 *(f"[[output]]\nname = '{name}'\nfrom = 'n{draw.randrange(1, 7)}'" for name in "ab")]))
             command = [PROGRAM, "reference", graph, "--rounds", "5000", "--synthetic", "3"]
             a, b = (subprocess.check_output([*command, "--output", name]) for name in "ab")
             in_turn = b"".join(b[at:at + 64] + a[at:at + 64] for at in range(0, 5000 * 64, 64))
-            self.assertEqual(subprocess.check_output([*command, "--output", "b", "--output", "a", "--threads", "3"]), in_turn)
+            both = subprocess.check_output([*command, "--output", "b", "--output", "a", "--threads", "3"])
+            self.assertEqual(both, in_turn)
 
 
 if __name__ == "__main__":

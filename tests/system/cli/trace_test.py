@@ -21,6 +21,14 @@ class Trace(Case):
         subprocess.run([sys.executable, ROOT / "tools/plot_trace.py", trace, "--to", plot], check=True)
         self.assertEqual(plot.read_bytes()[:4], b"\x89PNG")
 
+    def test_links_can_be_left_out_of_a_status_and_traced_seldom(self):
+        run = self.start(self.graph(CHAIN), "--synthetic", 1)
+        run.wait_for_round(500)
+        whole, brief = (json.loads(tidelock("status", "--dir", run.dir, "--json", *more))
+                        for more in ([], ["--no-links"]))
+        self.assertEqual((len(whole["links"]), brief["links"], len(brief["nodes"])), (1, [], 2))
+        self.assertEqual(len(tidelock("trace", "--dir", run.dir, "--seconds", 1, "--every", 9).splitlines()), 2)
+
     def test_status_names_a_silent_feed(self):
         run = self.start(self.graph(CHAIN))
         run.wait_until(lambda status: (status["held_back_by"] or {}).get("kind") == "feed")

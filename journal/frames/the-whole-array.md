@@ -1,0 +1,7 @@
+# The whole array
+
+## The question
+
+128 antennas on 150 machines [keep up with a bare program](faults-on-real-machines.md). Does that hold at 512 on 600?
+One host has counted that cluster's messages, and the simulator has failed its machines, but neither can carry its 42 GB/s, or draw the slowest of 600 real machines.
+So: flat out in turn with the bare program, and then three minutes through a frozen node, a killed one, a lost machine and a lost rack, with an audit.
