@@ -37,6 +37,7 @@ present ones. Begin with the first four.
 - [A hung disk is a machine that is down, unless all disks are slow](recovery/hung-disks.md)
 - [Stragglers: look where the frames pile up](recovery/stragglers.md)
 - [One policy: take no more than the fault calls for](recovery/one-policy.md)
+- [Feeds on slow paths, and the wait for a new head](recovery/slow-paths.md)
 - [The disk stops the agent after a failed sync; its callers do not](recovery/failed-syncs.md)
 - [A shortage is waited out, unless the graph never started](recovery/shortages.md)
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "core/types.hpp"
@@ -17,6 +18,8 @@ class Sickness {
   double loss = 0;                          // Of what it sends, which is sent again after a timeout.
   Duration disk_step{};                     // Added to each, and they take turns.
   double slowdown = 1;                      // Of its nodes' rounds.
+  // Of each of its connections to the computer with that index.
+  std::map<std::size_t, std::uint64_t> path_bytes_per_second;
 
   // When a message that is next on its connection at `start` has passed the card. Busy connections share it equally.
   Time through_card(const void* connection, std::size_t bytes, Time start, Time now) {

@@ -69,7 +69,10 @@ void Socket::enqueue(Packet packet) {
   inbox_bytes_ += packet.size();  // Also if nobody will read it: the sender cannot tell yet.
   if (closed_) return;
   const Weather& weather = world_.weather();
-  const Duration on_wire(packet.size() * 1'000'000'000 / weather.bytes_per_second);
+  const auto& paths = peer_->computer_.sickness.path_bytes_per_second;
+  const auto path = paths.find(computer_.index());
+  const Duration on_wire(packet.size() * 1'000'000'000 /
+                         (path != paths.end() ? path->second : weather.bytes_per_second));
   wire_busy_until_ = std::max(wire_busy_until_, world_.now()) + on_wire;
   for (Computer* end : {&peer_->computer_, &computer_}) {
     if (&peer_->computer_ != &computer_)

@@ -12,6 +12,7 @@ constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kAskingPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
+constexpr int kRushedPollsPerHurried = 6;
 constexpr Duration kStrandedPatience = 15s;
 constexpr std::uint64_t kPollsPerFullRead = 64;
 
@@ -91,9 +92,15 @@ void ClusterView::check_run_exists() const {
   }
 }
 
-void ClusterView::hurry() {
-  next_poll_ = std::min(next_poll_, polled_at_ + hurried_period());
+void ClusterView::poll_after(Duration period) {
+  next_poll_ = std::min(next_poll_, polled_at_ + period);
   if (!polling_ && loop_.now() >= next_poll_) poll();
+}
+
+void ClusterView::rush() { poll_after(std::max(kHurriedPeriod, hurried_period() / kRushedPollsPerHurried)); }
+
+void ClusterView::hurry() {
+  poll_after(hurried_period());
   if (current_ && choice_.run != 0 && !deleted_ && !cluster_.open.contains(choice_.run)) ask_to_open(std::nullopt);
   if (store_is_silent_ && plan_.run != 0) ask_for_plan();
 }

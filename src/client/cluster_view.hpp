@@ -51,6 +51,8 @@ class ClusterView {
   void choose(RunChoice choice);
   // Call while held up. If the run has been closed, this has it opened.
   void hurry();
+  // Call while a new plan is due at any moment. Few clients do at once, so it asks more often in a large run.
+  void rush();
   // Whether the record, and the plan if there is one, have been read since then. If not, it sees to that.
   bool read_since(Time time);
   // Call while a feed is idle that is to be written to.
@@ -59,6 +61,7 @@ class ClusterView {
  private:
   Duration resting_period() const;
   Duration hurried_period() const;
+  void poll_after(Duration period);
   void poll();
   void locate();
   void look_up(const std::string& key, std::function<void(std::optional<IndexEntry>)> done);

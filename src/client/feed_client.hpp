@@ -16,11 +16,14 @@ class FeedClient : public LogWriter {
           if (finds_log_idle()) view.wake_feed(log);
           // Hundreds of feeds on a saturated disk all wait a little. Those that have lost their head wait for ever.
           if (!connected() || waited() > 4 * view.plan().report_period()) view.hurry();
+          if (has_lost_its_head() && !settled() && waited() < kLongestFailover) view.rush();
         }) {
     view.note_writer(log);
   }
 
  private:
+  static constexpr Duration kLongestFailover = 3s;
+
   Ticker ticker_;
 };
 

@@ -24,13 +24,16 @@ inline Duration grace_for_logs(const ClusterMap& map) {
   return grace_for_logs(std::max(live, most));
 }
 
-// The least that any run under way has with that machine.
+// Cloud machines stand still for up to 0.7 s, and then go on. Links may hide more, but not from a feed's sender.
+inline constexpr Duration kLongestStumble = 850ms;
+
+// With that machine's silence: the least that any run under way has.
 inline Duration patience_with(const ClusterMap& map, MachineId id) {
   Duration least = kNever;
   for (const auto& [run, plan] : map.runs) {
     if (!plan.ended()) least = std::min(least, plan.patience_with(id));
   }
-  return least == kNever ? 0ms : least;
+  return least == kNever ? 0ms : std::min(least, kLongestStumble);
 }
 
 // From the end of one report to the next, or of one step.

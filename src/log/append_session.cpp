@@ -44,6 +44,7 @@ void AppendSession::receive(const Message& message) {
   const std::size_t frame_bytes = layout().frame_bytes;
   const auto append = expect<Append>(message);
   head_.note_heard(append.heard);
+  if (append.echo_ms) round_trip_ms_.add(static_cast<std::int32_t>(now_ms() - *append.echo_ms), access_.loop.now());
   well_formed(append.first == received_, "frames out of order");
   well_formed(message.body.size() % frame_bytes == 0, "part of a frame");
   well_formed((received_ - next_) * frame_bytes <= kLogWindowBytes, "frames beyond the window");
@@ -152,8 +153,9 @@ void AppendSession::acknowledge() {
             access_.directory.fenced_at};
   if (ack.notice.empty() && reader_) ack.notice = reader_->obstacle(next_).value_or("");
   if (last_ack_ == ack) return;
+  last_ack_ = ack;
+  ack.sent_ms = now_ms();
   send(*connection_, ack);
-  last_ack_ = std::move(ack);
 }
 
 void AppendSession::keep_alive() {

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "core/fading_peak.hpp"
 #include "log/head.hpp"
 #include "log/reader.hpp"
 
@@ -20,6 +21,8 @@ class AppendSession {
   bool closed() const { return connection_ == nullptr; }
   bool is_writing() const { return !closed() && !refused_; }
   const Sender& sender() const { return sender_; }
+  // The longest lately, with the queues at both ends.
+  std::uint32_t round_trip_ms() const { return static_cast<std::uint32_t>(round_trip_ms_.at(access_.loop.now())); }
   // Unless it is that source, or no source at all, nothing more is taken from it.
   void fence_unless(std::uint64_t token);
   // Goes on with whatever waited for a commit.
@@ -35,6 +38,7 @@ class AppendSession {
   };
 
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  std::uint32_t now_ms() const { return static_cast<std::uint32_t>(access_.loop.now() / 1ms); }
   void receive(const Message& message);
   bool settle_known_rounds();
   void restore();
@@ -58,6 +62,7 @@ class AppendSession {
   std::unique_ptr<LogReader> reader_;
   Time asked_at_{};
   std::optional<Acked> last_ack_;
+  FadingPeak round_trip_ms_{500ms};
   std::optional<Gap> gap_;
   bool refused_ = false;
 };

@@ -258,6 +258,8 @@ Holding HeldLog::holding() const {
     const HostId host = writer.sender().host;
     if (host != 0 && writer.is_writing() && std::ranges::count(holding.senders, host) == 0)
       holding.senders.push_back(host);
+    if (writer.sender().token == 0 && writer.is_writing())
+      holding.sender_trip_ms = std::max(holding.sender_trip_ms, writer.round_trip_ms());
   }
   if (head_)
     std::tie(holding.heard, holding.in_memory_from, holding.laggard, holding.overdue_end) =

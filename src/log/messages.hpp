@@ -28,18 +28,21 @@ struct Append {
   Sender sender;
   RoundSet flagged;  // Those of its frames in which flags stand for samples that the writer never got.
   Incarnation to = 0;
-  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged)
+  // The last answer's `sent_ms`, plus the time since it came. So the head sees how long frames queue on their way.
+  std::optional<std::uint32_t> echo_ms;
+  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged, echo_ms)
 };
 
 // Head to writer.
 struct Acked {
   static constexpr std::uint8_t kType = 2;
-  Round end = 0;           // All rounds below it are committed, and those that this writer sent have its bytes.
-  Round read = 0;          // How far readers have got.
-  std::string notice;      // Why nothing more can be acknowledged for now, if that is so.
-  Epoch epoch = 0;         // The head's, which may be later than any that the writer's plan shows.
-  Sequence fenced_at = 0;  // Of the head's plan.
-  TL_FIELDS(end, read, notice, epoch, fenced_at)
+  Round end = 0;              // All rounds below it are committed, and those that this writer sent have its bytes.
+  Round read = 0;             // How far readers have got.
+  std::string notice;         // Why nothing more can be acknowledged for now, if that is so.
+  Epoch epoch = 0;            // The head's, which may be later than any that the writer's plan shows.
+  Sequence fenced_at = 0;     // Of the head's plan.
+  std::uint32_t sent_ms = 0;  // By the head's clock.
+  TL_FIELDS(end, read, notice, epoch, fenced_at, sent_ms)
   bool operator==(const Acked&) const = default;
 };
 

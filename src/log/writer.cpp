@@ -5,7 +5,8 @@
 namespace tidelock {
 namespace {
 constexpr Duration kCheckPeriod = 20ms;
-constexpr Duration kPatience = 5s;  // A head repeats itself more often than this.
+constexpr Duration kOverdue = 750ms;  // A head repeats itself more often than this.
+constexpr Duration kPatience = 5s;
 constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
 constexpr std::size_t kMostGatheredBytes = 7 * kLogBatchBytes / 4;
 constexpr std::size_t kUsuallyInFlight = 2;  // Messages.
@@ -35,6 +36,10 @@ Round LogWriter::room() const {
 
 bool LogWriter::stands_by() const {
   return !sender_.machine.empty() && access_.directory.machines[layout().tail.head()].name != sender_.machine;
+}
+
+bool LogWriter::has_lost_its_head() const {
+  return layout().tail.is_being_sealed() || access_.loop.now() - answered_at_ > kOverdue;
 }
 
 void LogWriter::push_parts(Buffers parts) {
@@ -78,8 +83,11 @@ void LogWriter::note_told() const {
 }
 
 Append LogWriter::append_of(Rounds rounds) const {
-  return {access_.directory.run,   log_,    rounds.first, acked_, std::max(epoch_, acked_in()), sender_,
-          flagged_.within(rounds), dialled_};
+  Append append{access_.directory.run, log_, rounds.first, acked_, std::max(epoch_, acked_in()), sender_};
+  append.flagged = flagged_.within(rounds);
+  append.to = dialled_;
+  if (clock_lead_) append.echo_ms = static_cast<std::uint32_t>((access_.loop.now() + *clock_lead_) / 1ms);
+  return append;
 }
 
 void LogWriter::send_gathered() {
@@ -102,7 +110,7 @@ void LogWriter::keep_connected() {
   if (std::exchange(epoch_, tail.epoch) != tail.epoch) answered_at_ = now;
   // A head that stays silent and is not replaced may be cut off from this writer alone. It tries both ways in turn.
   on_detour_ = !on_detour_ && sender_.token == 0 && now - answered_at_ > kPatience;
-  answered_ = false;
+  clock_lead_.reset();
   heard_at_ = now - answered_at_ > kPatience ? now : answered_at_;  // Dialling again does not put off the detour.
   const std::vector<Member>& members = tail.ensemble.members;
   const std::size_t member = on_detour_ ? 1 + detours_++ % (members.size() - 1) : 0;
@@ -121,7 +129,6 @@ void LogWriter::keep_connected() {
 
 void LogWriter::receive(const Message& message) {
   heard_at_ = answered_at_ = access_.loop.now();
-  answered_ = true;
   if (message.type == Refused::kType) {
     auto refused = expect<Refused>(message);
     refused.confirmed = accepted_ ? acked_ : 0;
@@ -131,6 +138,7 @@ void LogWriter::receive(const Message& message) {
   }
   const auto acked = expect<Acked>(message);
   well_formed(acked.end <= sent_, "more was acknowledged than sent");
+  clock_lead_ = acked.sent_ms * 1ms - heard_at_;
   acked_in_ = acked.epoch;
   acked_under_ = acked.fenced_at;
   accepted_ |= acked.end >= acked_;

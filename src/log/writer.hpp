@@ -23,7 +23,9 @@ class LogWriter {
   bool settled() const { return accepted_ && acked_ == end_; }
   bool finds_log_idle() const { return layout().tail.state == TailState::idle; }
   bool stands_by() const;  // It is a source on another machine than the head, and sends nothing.
-  bool connected() const { return connection_ != nullptr && answered_; }
+  bool connected() const { return connection_ != nullptr && clock_lead_; }
+  // Its head has missed its turn to repeat itself, or the plan has none. One that is merely slow does neither.
+  bool has_lost_its_head() const;
   // How long it has waited for an acknowledgement.
   Duration waited() const { return settled() ? 0ms : access_.loop.now() - progress_at_; }
   // How many frames the next push may have.
@@ -64,7 +66,7 @@ class LogWriter {
   Buffers gathered_;           // From there up to `end_`.
   RoundSet flagged_;
   Time sent_at_ = -kNever;
-  bool answered_ = false;  // On this connection.
+  std::optional<Duration> clock_lead_;  // Of the head, once it has answered on this connection.
   bool accepted_ = false;
   bool refused_ = false;
   std::size_t detours_ = 0;  // The followers take turns, since one of them may be cut off too.

@@ -31,6 +31,8 @@ constexpr double kSharedMachineShortfall = 0.5;  // The most that a run loses if
 constexpr double kMostlyIdle = 0.5;
 constexpr double kSomeGuilt = 0.25;
 
+std::size_t most_that_stand_out(const Plan& plan) { return kMostAtOnce + plan.machines.size() / 32; }
+
 struct Path {
   MachineId from = 0;
   TrunkLag lag;
@@ -79,7 +81,7 @@ std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports
     }
   }
   std::erase_if(backlogs, [&](const auto& entry) { return 3 * entry.second < worst; });
-  if (backlogs.size() > kMostAtOnce + plan.machines.size() / 32) return {};
+  if (backlogs.size() > most_that_stand_out(plan)) return {};
   std::erase_if(backlogs, [](const auto& entry) { return entry.second < kTellingPercent; });
   return backlogs;
 }
@@ -122,6 +124,7 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   }
   Signs signs = find_signs(plan, reports, pace, elapsed);
   add_laggards(signs, laggards, plan, reports);
+  add_slow_paths(signs, plan, reports, pace);
 
   // A failover empties the buffers, which proves nobody innocent.
   for (auto& [suspect, guilt] : guilt_) {
@@ -204,6 +207,17 @@ void Suspects::add_laggards(Signs& signs, std::span<const MachineId> laggards, c
     spares -= std::max(1, feeds[id]);
     const bool is_busy = readiness_.contains(id) && readiness_.at(id).any.value() >= kNeverIdle;
     signs[{id, is_busy ? Symptom::cores : Symptom::network}] = {kPatience, INFINITY};
+  }
+}
+
+// They have been charged already.
+void Suspects::add_slow_paths(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace) {
+  const double rate = pace.is_scheduled() ? pace.scheduled_rate() : kHeadroom * pace.usual_rate();
+  const std::set<MachineId> found = slow_paths_.update(plan, reports, rate, *updated_at_);
+  if (found.size() > most_that_stand_out(plan)) return;
+  for (const MachineId id : found) {
+    if (!is_recovering(id, plan) && has_better_spare(id, plan, reports))
+      signs[{id, Symptom::network}] = {plan.report_period() / 2, INFINITY};
   }
 }
 

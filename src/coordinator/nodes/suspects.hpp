@@ -13,6 +13,7 @@
 
 #include "cluster/plan.hpp"
 #include "coordinator/facts/run_reports.hpp"
+#include "coordinator/feeds/slow_paths.hpp"
 #include "coordinator/nodes/pace.hpp"
 #include "core/fading_peak.hpp"
 #include "core/moving_average.hpp"
@@ -47,6 +48,7 @@ class Suspects {
   Signs find_signs(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
   void add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
                     const RunReports& reports) const;
+  void add_slow_paths(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace);
   bool is_recovering(MachineId id, const Plan& plan) const;
   std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports, Time now);
   std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
@@ -60,6 +62,7 @@ class Suspects {
   std::map<MachineId, MovingAverage> commit_waits_ms_;
   std::map<MachineId, MovingAverage> backlogs_;  // In percent, for as long as each is telling.
   std::map<MachineId, Readiness> readiness_;     // Of its present cell.
+  SlowPaths slow_paths_;
   Generation generation_ = 0;
   Time recovery_began_ = -kNever;
   FadingPeak others_round_trip_us_{1s};  // On a noisy network the quiet moments are no measure.

@@ -46,6 +46,10 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
   LogId feed = 0;          // One whose machine neither coordinates nor has the output.
   MachineId victim = 0;
   Duration senders_late_by{};
+  enum class Antennas { at_heads, at_next_heads, outside } antennas = Antennas::at_heads;
+  std::vector<Process*> senders;  // By feed,
+  std::vector<Round> backlogs;    // as of their last frames.
+  Round longest_backlog = 0;
 
   // m0 starts first, and so coordinates. With `is_sent`, each feed has a sender on its head's machine.
   void start(bool is_sent = false, double rate = kRate) {
@@ -61,6 +65,7 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
     }
     RunOptions options{.clock = {.rate = rate}, .machines = kMachines};
     if (!is_sent) options.synthetic = 1;
+    options.fixed_heads = antennas == Antennas::at_next_heads;
     ASSERT_TRUE(cluster.submit(parse_graph(corner_turn(), "turn.toml", cluster.workload().catalog), options));
     if (is_sent) run_for(senders_late_by);
     for (LogId each = 0; is_sent && each < kFeeds; ++each) send(each);
@@ -73,15 +78,31 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
     paused.clear();
   }
   void send(LogId log) {
-    Process& process = world.add_computer(fmt::format("antenna{}", log)).spawn("feed");
+    const bool is_remote = antennas == Antennas::at_next_heads;
+    const auto host = [&] { return head(is_remote ? (log + 1) % kFeeds : log); };
+    if (is_remote) world.run_until([&] { return !plan().logs.empty(); }, world.now() + 1s);
+    Process& process = (is_remote ? computer(host()) : world.add_computer(fmt::format("antenna{}", log))).spawn("feed");
+    senders.push_back(&process);
+    backlogs.push_back(0);
     auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
     world.run_until([&] { return !view.plan().logs.empty(); }, world.now() + 1s);
-    view.send_as(log, {.host = plan().machines[head(log)].host});
+    if (antennas != Antennas::outside) view.send_as(log, {.host = plan().machines[host()].host});
     auto& client = process.emplace<FeedClient>(view, log, 0);
     client.on_acked = [](const Acked&) {};
-    process.emplace<Ticker>(process.loop(), 20ms,
-                            [&client] { client.push(Buffer(std::string(10 * kFrameBytes, 'x'))); });
+    process.emplace<Ticker>(process.loop(), 20ms, [this, log, &client] {
+      client.push(Buffer(std::string(10 * kFrameBytes, 'x')));
+      longest_backlog = std::max(longest_backlog, backlogs[log] = client.end() - client.acked());
+    });
   }
+  void start_with(Antennas where) {
+    antennas = where;
+    start(true);
+  }
+  void throttle_path(double share) {
+    senders[feed]->computer().sickness.path_bytes_per_second[computer(victim).index()] = of_a_feed(share);
+  }
+  static std::uint64_t of_a_feed(double share) { return static_cast<std::uint64_t>(share * kRate * kFrameBytes); }
+  double longest_wait_s() const { return static_cast<double>(longest_backlog) / kRate; }
   void run_for(Duration time) {
     for (const Time end = world.now() + time; world.now() < end;) {
       world.run_for(2ms);
@@ -214,6 +235,70 @@ TEST_P(Policy, InARunThatCannotKeepUpAFeedOnASpareIsNotDrawnBackEither) {
   freeze(victim, 3s);
   run_for(25s);
   EXPECT_EQ(plan().generation, 2U);
+}
+
+TEST_P(Policy, AFeedWaitsLittleLongerThanAStumbleForAFrozenHead) {
+  start_with(Antennas::outside);
+  freeze(victim, 3s);
+  run_for(5s);
+  expect_one_hidden_move();
+  EXPECT_LT(longest_wait_s(), 1);
+}
+
+TEST_P(Policy, AHeadAtTheEndOfASlowPathIsMovedBeforeItsFeedHasWaitedLong) {
+  start_with(Antennas::outside);
+  throttle_path(0.7);
+  run_for(15s);
+  expect_one_hidden_move();
+  expect_on_schedule();
+  EXPECT_LT(longest_wait_s(), 1.2);
+}
+
+TEST_P(Policy, SoIsOneThatAnotherMachineSendsTo) {
+  start_with(Antennas::at_next_heads);
+  throttle_path(0.3);
+  run_for(15s);
+  expect_one_hidden_move();
+  expect_on_schedule();
+  EXPECT_LT(longest_wait_s(), 1.2);
+}
+
+TEST_P(Policy, ASenderThatIsSlowToEveryHeadCostsOnlyOneMove) {
+  start_with(Antennas::outside);
+  senders[feed]->computer().sickness.card_bytes_per_second = of_a_feed(0.7);
+  run_for(80s);
+  EXPECT_EQ(plan().generation, 2U);
+}
+
+TEST_P(Policy, ASendersOwnMachineLosesItsWorkIfItsCardIsTheSlowOne) {
+  start_with(Antennas::at_next_heads);
+  const LogId sent = (feed + kFeeds - 1) % kFeeds;
+  const MachineId its_head = head(sent);
+  computer(victim).sickness.card_bytes_per_second = of_a_feed(3);
+  run_for(30s);  // What a simulated card has queued goes no faster once the card is free.
+  EXPECT_EQ(plan().generation, 2U);
+  EXPECT_EQ(nodes_on(victim), 0);
+  EXPECT_EQ(head(sent), its_head);
+  EXPECT_LT(backlogs[sent], kRate / 10);
+}
+
+TEST_P(Policy, NeitherStumblesNorALateAntennaAreASlowPath) {
+  start_with(Antennas::outside);
+  for (int stumbles = 0; stumbles < 4; ++stumbles, run_for(600ms)) freeze(victim, 700ms);
+  for (int pauses = 0; pauses < 4; ++pauses, run_for(5s)) {
+    senders[feed]->computer().pause_all();
+    run_for(2s);
+    senders[feed]->computer().resume_all();
+  }
+  EXPECT_EQ(plan().generation, 1U);
+  EXPECT_THAT(paused, IsEmpty());
+}
+
+TEST_P(Policy, ManySlowPathsAreOverload) {
+  start_with(Antennas::outside);
+  for (Process* sender : senders) sender->computer().sickness.card_bytes_per_second = of_a_feed(0.7);
+  run_for(15s);
+  EXPECT_EQ(plan().generation, 1U);
 }
 
 TEST_P(Policy, ANewCoordinatorSendsNobodyHome) {
