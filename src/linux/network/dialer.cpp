@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kTurnTimeout = 10s;
 constexpr Duration kResolveTimeout = 5s;
 constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kFirstRace = 100ms;
 constexpr const char* kHungUp = "the peer closed the connection during the handshake";
 
 template <class Record>
@@ -30,14 +31,39 @@ void Dialer::connect(const std::optional<SocketAddress>& address) {
   if (!address) return finish({}, "the host is unknown");
   socket_ = start_connect(*address);
   if (!socket_) return finish({}, error_text());
-  watch_ = loop_.watch(socket_.get(), EPOLLOUT, [this](std::uint32_t) { on_ready(); });
+  await_connection();
   give_up_after(kConnectTimeout, "the host did not answer");
+  race_after(kFirstRace, *address);
+}
+
+void Dialer::await_connection() {
+  watch_ = loop_.watch(socket_.get(), EPOLLOUT, [this](std::uint32_t) { on_ready(); });
+}
+
+// The first socket stays in the race, so a peer that is merely far away is reached no later.
+void Dialer::race_after(Duration wait, const SocketAddress& address) {
+  loop_.after(wait, step_.guard([this, wait, address] {
+    race_after(2 * wait, address);
+    rival_watch_ = {};
+    rival_ = start_connect(address);
+    if (!rival_) return;
+    rival_watch_ = loop_.watch(rival_.get(), EPOLLOUT, [this](std::uint32_t) {
+      const bool has_won = connect_error(rival_) == 0;
+      rival_watch_ = {};
+      if (!has_won) return;
+      watch_ = {};
+      socket_ = std::move(rival_);
+      await_connection();
+    });
+  }));
 }
 
 void Dialer::on_ready() {
   if (!std::exchange(connected_, true)) {
     if (const int error = connect_error(socket_)) return finish({}, error_text(error));
     watch_.set_events(EPOLLIN);
+    rival_watch_ = {};
+    rival_ = {};
     return give_up_after(handshake::kTimeout, "the peer did not finish the handshake");
   }
   try {
@@ -70,6 +96,7 @@ void Dialer::give_up_after(Duration timeout, const char* reason) {
 void Dialer::finish(Fd socket, const std::string& reason) {
   step_.renew();
   watch_ = {};
+  rival_watch_ = {};
   ticket_.reset();
   std::exchange(done_, nullptr)(std::move(socket), reason);
 }

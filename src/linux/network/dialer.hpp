@@ -1,4 +1,7 @@
 // Takes an address to an authenticated socket: resolve, connect, handshake.
+//
+// TCP repeats a lost first packet only after a second, and a machine that takes over a failed one's work is dialled by
+// hundreds at once. So while there is no answer, a second socket tries too.
 #pragma once
 
 #include "linux/network/dial_queue.hpp"
@@ -19,6 +22,8 @@ class Dialer {
 
  private:
   void connect(const std::optional<SocketAddress>& address);
+  void race_after(Duration wait, const SocketAddress& address);
+  void await_connection();
   void on_ready();
   bool shake_hands();
   void give_up_after(Duration timeout, const char* reason);
@@ -30,6 +35,8 @@ class Dialer {
   Done done_;
   Fd socket_;
   Watch watch_;
+  Fd rival_;
+  Watch rival_watch_;
   bool connected_ = false;
   Incoming<handshake::Challenge> challenge_;
   Digest secret_ = random_digest();

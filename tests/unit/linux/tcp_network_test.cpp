@@ -257,6 +257,28 @@ TEST_F(Tcp, ADialThatFailsSaysWhy) {
   EXPECT_THAT(await_close(Peer(network.dial("no port", Lane::log))), HasSubstr("unknown"));
 }
 
+// A listener whose queue is full drops first packets, as a crowded network does.
+TEST_F(Tcp, ASecondSocketTriesWhileTheFirstGetsNoAnswer) {
+  const auto descriptors = [] { return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")); };
+  Fd full = listen_on("127.0.0.1:0");
+  ASSERT_EQ(listen(full.get(), 0), 0);
+  const HostPort name{"127.0.0.1", local_port(full)};
+  const Fd filler = start_connect(look_up(name, 0).value());
+  const auto before = descriptors();
+  Peer peer(network.dial(name.text(), Lane::log));
+  peer.connection->send(1, Buffer(std::string("hello")), {});
+  ASSERT_TRUE(run_until(loop, [&] { return descriptors() >= before + 2 || !peer.reason.empty(); }));
+  ASSERT_EQ(peer.reason, "");
+
+  full = {};
+  Listener roomy(loop, key, name.text());
+  roomy.route(Lane::log, network);
+  Peer& far = await_accepted();
+  ASSERT_TRUE(run_until(loop, [&] { return !far.messages.empty(); }));
+  EXPECT_EQ(far.messages[0].head.text(), "hello");
+  EXPECT_EQ(accepted.size(), 1U);
+}
+
 TEST_F(Tcp, ABusyPortIsOneClearLine) {
   EXPECT_THAT(error_of<Failure>([&] { Listener(loop, key, address()); }), HasSubstr("already in use"));
 }
