@@ -3,67 +3,66 @@
 snapshot, start all the machines, feed nothing, and `recover` with all of them. The run, which has --retain, is then dead for good: "no machine that
 is up has a checkpoint". Its acknowledged input is never processed, and `read` of rounds that status counts as saved waits for ever.
 A rack with every copy of one node's checkpoint loses power, and just misses a trim. The others go on acknowledging. etcd is put back, and the rack boots
-first. It works off the logged input, saves more output and later checkpoints, and deletes the earlier one. Needs etcdctl."""
+first. It works off the logged input, saves more output and later checkpoints, and deletes the earlier one. Needs etcdctl.
+
+Among seven machines a snapshot has four copies, and a frame needs four shards. So the holders of any one snapshot have a copy of every other and can read the feed,
+and the other three can acknowledge. The rack misses the trim because the plans that it had just before are put back, as if their successors had not been synced."""
 # Bug: 106
 import collections, sys
 sys.dont_write_bytecode = True
 from support.lab import *
 
-N = 50000; data = os.urandom((N + 1000) * F)
-class Missed(Exception): pass
-def attempt(c):
-    def want(ok, what):
-        if not ok: raise Missed(what)
-    status_now = lambda: until(c.status, 60)
-    ctl = lambda *a: need(sp.run(["etcdctl", *map(str, a)], capture_output=True, env=os.environ | {"ETCDCTL_API": "3"}).returncode == 0, a)
+AHEAD, MACHINES, COPIES = 50000, 7, 4
+with Lab() as c:
+    def status_now(): need(x := until(c.status, 60), "status"); return x
+    def first(): return status_now()["inputs"][0]["first"]
     def choose_rack():
         """All the holders of one snapshot, but of the output only enough to leave the others able to show its end."""
         status, holders = c.healthy(), collections.defaultdict(set)
         for m in c.machines:
             for file in (c.root / m).glob("runs/*/checkpoints/*"):
                 with contextlib.suppress(FileNotFoundError): holders[file.name.split("-")[0], file.read_bytes()].add(m)
-        sets = [held for held in holders.values() if len(held) == 3]
+        sets = sorted(sorted(held) for (cut, content), held in holders.items() if content and len(held) == COPIES)
         out = status and status["outputs"][0]["machines"]
-        return status and next((sorted(rack) for rack in sets if all(rack & held for held in sets) and rack & {*out} and (out[0] not in rack or len(rack & {*out}) == 1)), None)
-    chain = "".join(f'[[node]]\nname = "{b}"\nstage = "mix"\nparams = {{ seed = {i} }}\nmachine = "m{i}"\n[[link]]\nfrom = "{a}"\nto = "{b}"\n'
-                    for i, (a, b) in enumerate([("dish", "x"), ("x", "y"), ("y", "sum")]))
-    c.graph.write_text(GRAPH[:GRAPH.index('[[node]]\nname = "sum"')] + chain + '[[output]]\nname = "out"\nfrom = "sum"\n')
-    c.cluster(6); c.agent("chief", post=["--coordinate-only"]); need(c("submit", c.graph, "--machines", 7, "--retain", 1000).returncode == 0, "submit")
-    need(c("feed", "dish", input=data[:N * F]).returncode == 0, "feed")  # The graph is now behind its feed, as after any stall.
-    want(until(lambda: (x := c.healthy()) and x["inputs"][0]["first"] > 0 and x["coordinator"] == "chief", 8), "not trimmed")
-    want(rack := until(choose_rack, 1), "no such rack"); rest = ["chief", *(m for m in c.machines if m not in rack)]
-    def first(): return status_now()["inputs"][0]["first"]
-    was = first(); want(until(lambda: first() > was, 10), "no trim"); trimmed_at, was = time.time(), first()
-    ctl("--endpoints", c.url, "snapshot", "save", c.root / "snap")
-    time.sleep(max(0, trimmed_at + 1.7 - time.time())); c.sig("etcd", signal.SIGSTOP); time.sleep(.5)  # So that the rack just misses the next trim.
-    for m in rack: c.sig(m, signal.SIGKILL)
-    c.sig("etcd", signal.SIGCONT)
-    for m in rack: c.kill(m)
-    want(c("feed", "dish", "--from", N, input=data[N * F:]).returncode == 0, "the others do not acknowledge")
-    time.sleep(2); print("without", rack, (x := status_now())["outputs"][0]["saved"], "are saved, and the feed starts at", x["inputs"][0]["first"], x["problems"][3:])
-    want(x["inputs"][0]["first"] > was, "there was no trim to miss"); stalled_at = x["outputs"][0]["saved"]
-    for name in list(c.procs): c.sig(name, signal.SIGKILL)
-    for name in list(c.procs): c.kill(name)
-    shutil.rmtree(c.root / "etcd"); ctl("snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd")
+        return status and next((rack for rack in sets if {*rack} & {*out} and (out[0] not in rack or len({*rack} & {*out}) == 1)), None)
+    def plans_of(m):
+        with contextlib.suppress(FileNotFoundError): return {file: file.read_bytes() for file in (c.root / m).glob("plans/*.plan")}
+    def layout(x): return x["rewinds"], x["coordinator"], [log["machines"] for log in x["inputs"] + x["outputs"]]
+
+    nodes = ["dish", *(f"n{i}" for i in range(MACHINES))]
+    chain = "".join(f'[[node]]\nname = "{b}"\nstage = "mix"\nparams = {{ seed = {i} }}\nmachine = "m{i}"\n[[link]]\nfrom = "{a}"\nto = "{b}"\n' for i, (a, b) in enumerate(zip(nodes, nodes[1:])))
+    c.graph.write_text(GRAPH[:GRAPH.index('[[node]]\nname = "sum"')] + chain + f'[[output]]\nname = "out"\nfrom = "{nodes[-1]}"\n')
+    c.cluster(0); c.agent("chief", post=["--coordinate-only"]); need(until(lambda: "now coordinates" in (c.root / "chief.log").read_text(), 60), "chief")
+    c.machines = [f"m{i}" for i in range(MACHINES)]
+    for m in c.machines: c.agent(m)
+    need(c("submit", c.graph, "--machines", MACHINES + 1, "--retain", 1000).returncode == 0, "submit")
+    N, deadline = 0, time.time() + 240
+    while True:  # Once, unless a busy host has a machine taken for dead meanwhile. The rack would then miss more than a trim.
+        need(time.time() < deadline, ("the cluster was never calm", status_now()["problems"]))
+        if (more := status_now()["outputs"][0]["saved"] + AHEAD - N) > 0: feed(c, os.urandom(more * F), N); N += more  # The graph is now behind its feed, as after any stall.
+        if not (rack := until(lambda: first() > 0 and choose_rack(), 10)): continue
+        before = layout(status_now()); plans = {m: until(lambda: plans_of(m)) for m in rack}
+        ctl("--endpoints", c.url, "snapshot", "save", c.root / "snap"); was = first()
+        if until(lambda: first() > was, 10) and layout(x := status_now()) == before and x["outputs"][0]["saved"] < N - AHEAD // 4: break
+    rest = [m for m in ["chief", *c.machines] if m not in rack]
+    power_off(c, rack)
+    for m in rack:
+        for file in (c.root / m).glob("plans/*"): file.unlink()
+        for file, content in plans[m].items(): file.write_bytes(content)
+    feed(c, os.urandom(1000 * F), N)
+    need(x := until(lambda: (x := c.status()) and x["outputs"][0]["open"] and not {*x["outputs"][0]["machines"]} & {*rack} and x, 60), "the output was not sealed")
+    print("without", rack, stalled_at := x["outputs"][0]["saved"], "are saved, and the feed starts at", x["inputs"][0]["first"], "and not", was)
+    power_off(c); shutil.rmtree(c.root / "etcd"); ctl("snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd")
+    def cuts_of(machines): return {int(file.name.split("-")[0]) for m in machines for file in (c.root / m).glob("runs/*/checkpoints/*")}
     for name in ["etcd", *rack]: c.start(name)
     for m in rest: need(until(lambda: c("forget", m).returncode == 0, 60), "forget")  # or the rack could not show where the feed ends
-    time.sleep(8); want(not status_now()["needs_recovery"], "the rack saw the trim")
-    print("with the rack alone,", saved := c.saved(), "are saved")
-    want(saved > stalled_at + 2000, "the rack did not go on")
+    need(until(lambda: c.saved() > stalled_at + 2000 and min(cuts_of(rack)) > stalled_at, 60), ("the rack did not go on, or kept the earlier checkpoints", status_now()["problems"]))
+    need(not status_now()["needs_recovery"], "the rack saw the trim"); print("with the rack alone,", c.saved(), "are saved")
     for m in rest: c.start(m)
     need(until(lambda: (x := c.status()) and x["needs_recovery"], 60), "not suspended")
-    need(c("recover", "--machines", 7).returncode == 0, "recover")
+    need(c("recover", "--machines", MACHINES + 1).returncode == 0, "recover")
     ok = until(lambda: c.saved() >= N, 30)
     status = status_now(); out = status["outputs"][0]; read = c("read", "out", "--from", max(out["first"], out["saved"] - 500), timeout=15)
     print(f"{sum(m['up'] for m in status['machines'])} machines up, {status['inputs'][0]['acked']} acked, {out['saved']} saved; problems: {status['problems']}")
     print(f"read of the last saved rounds: {read.returncode}, with {len(read.stdout) // F} rounds")
-    return int(not ok or read.returncode != 0)
-
-deadline = time.time() + 420; setbacks = 0
-while time.time() < deadline:  # Where the checkpoints lie, and whether the trim is missed, is chance: about one try in three sets the case up.
-    with Lab() as c:
-        try: sys.exit(attempt(c))
-        except Missed as missed: print("again, since", missed)
-        except SystemExit as end:
-            if end.code != 2 or (setbacks := setbacks + 1) == 5: raise
-need(False, "no try set the case up")
+    sys.exit(int(not ok or read.returncode != 0))
