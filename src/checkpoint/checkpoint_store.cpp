@@ -153,14 +153,17 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool 
 }
 
 // A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.
+// They are alike, so that the last does not pass for a small file, which may take the logs' last room.
 void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, bool comes_first,
                             const Disk::Done& done) {
-  const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
-  rest = Buffer::slice_of(rest, kPieceBytes);
-  if (offset > 0) throttle_.spend(Buffer::total_size(piece));
+  const std::size_t left = Buffer::total_size(rest);
+  const std::size_t size = left / ((left + kPieceBytes - 1) / kPieceBytes);
+  const Buffers piece = Buffer::slice_of(rest, 0, size);
+  rest = Buffer::slice_of(rest, size);
+  if (offset > 0) throttle_.spend(size);
   const Disk::Done next = life_.guard([=, this](DiskResult result) {
     if (result != DiskResult::ok || rest.empty()) return done(result);
-    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, comes_first, done); }));
+    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + size, comes_first, done); }));
   });
   if (comes_first) return disk_.write_in_kept_room(path, offset, piece, next);
   disk_.write_leaving_room(path, offset, piece, next);

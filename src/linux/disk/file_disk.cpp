@@ -227,17 +227,19 @@ void FileDisk::start_next(const std::string& path) {
           if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
           return folder_.write(path, extents);
         };
-        if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write);
+        const auto claim = [&](std::uint64_t bytes) { folder_.allocate(path, extents.front().offset, bytes); };
+        if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write, claim);
+        if (kind == Kind::write_in_kept_room) return reserve_.lend_to(size, write, claim);
         const bool is_small = kind == Kind::replace && size <= kSmallFileBytes;
-        return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(size, write)
-                                                            : reserve_.leave_to(size, write);
+        return is_small ? reserve_.lend_to_small_file(write) : reserve_.leave_to(size, write);
       },
       [this, path](DiskResult result) { finish(path, result); });
 }
 
-// A small file, such as the plan that ends or deletes a run, may take some of the spare room.
+// A small file, such as the plan that ends or deletes a run, may take some of the spare room. A write that has
+// claimed its room needs no more.
 bool FileDisk::has_room(Kind kind, std::uint64_t size) {
-  if (spare_bytes_ == 0) return true;
+  if (spare_bytes_ == 0 || kind == Kind::write_in_kept_room || kind == Kind::write_leaving_room) return true;
   const std::uint64_t free = folder_.free_bytes();
   return free >= size + spare_bytes_ || (kind == Kind::replace && size <= kSmallFileBytes);
 }

@@ -169,6 +169,11 @@ DiskResult Folder::write(const std::string& name, std::span<const Extent> extent
   return result;
 }
 
+void Folder::allocate(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  if (const Fd file = create(name, O_WRONLY))
+    std::ignore = fallocate(file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset), static_cast<off_t>(size));
+}
+
 DiskResult Folder::replace(const std::string& name, const Buffers& bytes, mode_t mode) {
   const std::string draft = name + std::string(kDraftSuffix);
   const auto abandon = [&](DiskResult result) { return remove(draft), result; };

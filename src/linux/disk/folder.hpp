@@ -38,6 +38,8 @@ class Folder {
   Buffer read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const;
   bool evict(const std::string& name, std::uint64_t size) const;
   DiskResult write(const std::string& name, std::span<const Extent> extents);
+  // Takes room for such a write, if it can. The file is created, but gets no longer.
+  void allocate(const std::string& name, std::uint64_t offset, std::uint64_t size);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
   DiskResult link(const std::string& existing, const std::string& name);
   void remove(const std::string& name);
