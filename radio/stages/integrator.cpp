@@ -60,6 +60,8 @@ void Integrator::add_batch(std::size_t spectra) {
   }
   take_out_bad_spectra();
   spectra_ += spectra;
+  if (inputs_ <= kFewInputs && kernels_.multiply_few != nullptr)
+    return kernels_.multiply_few(std::span(batch_).first(inputs_), tiles_.data());
   if (batch_.size() <= kSmallArray) {
     FactorLine lines[kSmallArray * kMostFactorBytes / sizeof(FactorLine)];
     const bool are_small = kernels_.split(batch_, {lines, batch_.size(), 1, 0});

@@ -155,3 +155,70 @@ inline void cross_multiply(const Factors& factors, Tile* tiles) {
     }
   }
 }
+
+// A few inputs would leave most lanes of a panel empty. So here the lanes are spectra, and are added up at the end.
+inline void multiply_few(std::span<const Series> inputs, Tile* tiles) {
+  constexpr std::size_t kVectors = kWords / kLanes;
+  constexpr std::size_t kPairs = kLanes / 2;
+  struct Column {
+    Words re[kVectors], im[kVectors], minus_im[kVectors];
+    Words start[2];  // Takes off what a row's bias adds.
+  };
+  Column columns[kFewInputs];
+  Words sums[2 * baseline_count(kFewInputs) + kLanes];
+  Words* sum = sums;
+  for (std::size_t second = 0; second < inputs.size(); ++second) {
+    Column& own = columns[second];
+    Words row[2][kVectors];
+    Words excess[2] = {};
+    Words unused = {};
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kVectors; ++i) {
+      const auto [re, im] = split_samples(&inputs[second][i * sizeof(Parts) / sizeof(Part)], unused);
+      own.re[i] = reinterpret_cast<Words>(re);
+      own.im[i] = reinterpret_cast<Words>(im);
+      own.minus_im[i] = reinterpret_cast<Words>(-im);
+      row[0][i] = own.re[i] ^ kBias;
+      row[1][i] = own.im[i] ^ kBias;
+      if constexpr (kBias == 0) continue;
+      const Words bias = Words{} + kBias;
+      excess[0] = add_products(add_products(excess[0], bias, own.re[i]), bias, own.im[i]);
+      excess[1] = add_products(add_products(excess[1], bias, own.re[i]), bias, own.minus_im[i]);
+    }
+    own.start[0] = -excess[0];
+    own.start[1] = -excess[1];
+    for (const Column& column : std::span(columns, second + 1)) {
+      Words re = column.start[0];
+      Words im = column.start[1];
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < kVectors; ++i) {
+        re = add_products(add_products(re, row[0][i], column.re[i]), row[1][i], column.im[i]);
+        im = add_products(add_products(im, row[1][i], column.re[i]), row[0][i], column.minus_im[i]);
+      }
+      *sum++ = re;
+      *sum++ = im;
+    }
+  }
+
+  const std::size_t baselines = baseline_count(inputs.size());
+  for (std::size_t i = 0; i < kLanes; ++i) sum[i] = Words{};
+  std::int32_t totals[baseline_count(kFewInputs) + kPairs][2];
+  for (std::size_t first = 0; first < baselines; first += kPairs) {
+    Floats rows[kLanes];
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kLanes; ++i) rows[i] = reinterpret_cast<Floats>(sums[2 * first + i]);
+    transpose(rows);
+    Words total = {};
+#pragma GCC unroll 16
+    for (const Floats row : rows) total += reinterpret_cast<Words>(row);
+    store(&totals[first], total);
+  }
+  // Both halves of the square, as cross_multiply() leaves them, since audits compare checkpoints.
+  for (std::size_t second = 0, baseline = 0; second < inputs.size(); ++second) {
+    for (std::size_t first = 0; first < second; ++first, ++baseline) {
+      tiles[first].re[second] = tiles[second].re[first] += totals[baseline][0];
+      tiles[first].im[second] = -(tiles[second].im[first] += totals[baseline][1]);
+    }
+    tiles[second].re[second] += totals[baseline++][0];
+  }
+}

@@ -72,6 +72,7 @@ struct alignas(64) Series : std::array<Sample, kBatchSpectra> {};
 // first inputs 16s to 16s + 15 has a tile for each second input from 16s on.
 inline constexpr std::size_t kTileInputs = 16;
 inline constexpr std::size_t kInputMultiple = 8;
+inline constexpr std::size_t kFewInputs = 12;
 struct alignas(64) Tile {
   std::int32_t re[kTileInputs];
   std::int32_t im[kTileInputs];
@@ -137,6 +138,8 @@ struct Kernels {
   // Writes the next batch of factors, and says if they are small enough for a shorter way. No part of a sample is -128.
   bool (*split)(std::span<const Series> inputs, const Factors& factors);
   void (*cross_multiply)(const Factors& factors, Tile* tiles);  // Adds to a triangle of tiles.
+  // The same in one step, for one batch of up to kFewInputs. Null if that would be no faster.
+  void (*multiply_few)(std::span<const Series> inputs, Tile* tiles);
   // Adds to each baseline's count the spectra that are bad in both its inputs. `inputs` is in order.
   void (*count_both_bad)(std::span<const BadSpectra> inputs, std::uint32_t* counts);
   // Adds the power of a weighted sum of inputs, and how many were good. Each has `spectra`, `stride` after the last's.

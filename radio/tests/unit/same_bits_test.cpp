@@ -83,6 +83,21 @@ TEST_P(SameBits, FromCrossMultiplication) {
   EXPECT_EQ(digest_.value, 0x73B21EBC808A1409U);
 }
 
+TEST_P(SameBits, FromEveryNumberOfFewInputs) {
+  for (std::size_t inputs = 1; inputs <= kFewInputs + 1; ++inputs) {
+    const auto digest_with = [&](const char* kernels) {
+      setenv("TIDELOCK_KERNELS", kernels, 1);
+      const std::size_t slice = slice_bytes(1, inputs, 24);
+      Rig rig(correlate_type(), {{{"channels", 1}, {"integration", 24}, {"lag", 0}}, {inputs * sizeof(Cell)}, {slice}});
+      Digest digest;
+      for (std::mt19937 random; rig.round < 67; digest.step(rig)) randomise(rig.input<Sample>(), random, 127);
+      rig.stage().state(digest);
+      return digest.value;
+    };
+    EXPECT_EQ(digest_with(GetParam()), digest_with("scalar")) << inputs;
+  }
+}
+
 // Weak samples take a shorter way, unless a strong one is among the batches that are multiplied together.
 TEST_P(SameBits, FromWeakSamplesOverThinLinks) {
   for (const std::size_t inputs : {5, 24, 64, 72, 121}) {
