@@ -40,7 +40,7 @@ bool SendingHalf::write_some() {
   }
   queued_bytes_ -= offered;
   const ssize_t result = sendmsg(socket_->get(), &message, MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) error_ = errno;
+  if (result < 0 && errno != EAGAIN && error_ == 0) error_ = errno;
   const auto taken = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
   queued_bytes_ += offered - taken;
   outbox_.pop(taken);

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kBytesPerTurn = kMiB;             // So that one busy connection cannot starve the others.
 constexpr std::size_t kReadersMessageBytes = 2 * kMiB;  // Room for a batch of frames, to be told that it may not feed.
+// By the end of the turn it would have left the cache, and the next message could not have its memory.
+constexpr std::size_t kSentAtOnceBytes = 96 * kKiB;
 // A message that is slow to come says so at both ends, or they would take the silence for a failure, and start it
 // again.
 constexpr std::uint8_t kStillComingType = 255;
@@ -84,6 +86,7 @@ void TcpConnection::send(std::uint8_t type, Buffer head, Buffers body) {
     unsealed_.push_back(std::move(message));
   } else {
     sending_->seal(std::move(message));
+    if (size >= kSentAtOnceBytes && socket_ && !awaits_room_) awaits_room_ = !sending_->write_some();
   }
   if (!std::exchange(flush_pending_, true)) loop_.at_turn_end(life_.guard([this] { flush(); }));
 }
