@@ -63,6 +63,7 @@ present ones. Begin with the first four.
 - [One set of files for each log, with fixed-size records and no index](frames/log-on-disk.md)
 - [One commit for a disk: files, a ring or a journal](frames/group-commit.md), which replaced [Buffered or direct writes](frames/buffered-or-direct-writes.md)
 - [What a byte costs on its way to the log: the cipher, the receiver, shared memory](frames/cost-of-a-byte.md)
+- [An antenna's passes over memory](frames/passes-over-memory.md)
 - [One loop, many cores](frames/one-loop-many-cores.md)
 - [Checksums, reading and repair](frames/reading-and-repairing.md)
 - [The live tier on one host: deleting is what stalls the disk](frames/live-tier.md)

@@ -82,6 +82,10 @@ class Disk {
   }
   // Replaces the whole file, durably: a power cut leaves the old content or the new.
   virtual void replace(const std::string& path, Buffers bytes, Done done) = 0;
+  // The same, for a few bytes that change many times a second. A read that is under way may get some of each.
+  virtual void replace_often(const std::string& path, Buffers bytes, Done done) {
+    replace(path, std::move(bytes), std::move(done));
+  }
   // Gives the file a second name, durably. It does nothing if there is no such file, or the name is in use.
   virtual void link(const std::string& existing, const std::string& path, Done done) = 0;
 

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "core/bulk_copy.hpp"
+
 namespace tidelock {
 namespace {
 constexpr std::uint8_t kBatch = 2;
@@ -14,6 +16,7 @@ constexpr std::size_t kEnoughBytes = 48 * kKiB;
 constexpr std::size_t kAmpleBytes = 256 * kKiB;     // For a link so deep that it hardly notices the wait.
 constexpr std::uint32_t kUnnoticedShare = 64;       // Of its lead.
 constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
+constexpr std::size_t kCachedRingBytes = 4 * kMiB;  // A slot of a larger ring has left the cache by its next turn.
 constexpr Duration kTimerSlack = 2500us;
 
 // News of a slow node ends only by its age. Clocks add a tick at each hop, but here it waits for a message, and would
@@ -219,7 +222,8 @@ void Trunk::take_frames(Ring& ring, const Entry& entry, ByteView bytes) {
   if (end <= next) return;
   while (next < end) {
     const std::span<std::byte> slots = ring.run(next, end);
-    std::memcpy(slots.data(), &bytes[(next - entry.round) * ring.place().frame_bytes], slots.size());
+    const BulkCopy copy(ring.place().bytes() > kCachedRingBytes ? slots.size() : 0);
+    copy(bytes.subspan((next - entry.round) * ring.place().frame_bytes, slots.size()), slots.data());
     next += slots.size() / ring.place().frame_bytes;
   }
   ring.publish_written(end, Beacon::unpack(entry.beacon));

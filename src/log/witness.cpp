@@ -51,8 +51,8 @@ void Witness::save() {
   }
   if (wanted_ == synced_) return;
   saving_ = has_written_ = true;
-  disk_.replace(path_, encode_file(File{wanted_}),
-                life_.guard([this, marks = wanted_](DiskResult result) { saved(marks, result); }));
+  disk_.replace_often(path_, encode_file(File{wanted_}),
+                      life_.guard([this, marks = wanted_](DiskResult result) { saved(marks, result); }));
 }
 
 void Witness::saved(const Marks& marks, DiskResult result) {

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "core/bulk_copy.hpp"
+
 namespace tidelock {
 
 ReadAhead::ReadAhead(LogAccess access, LogId log, Rounds rounds, Round committed, Task on_frames)
@@ -50,10 +52,11 @@ void FeedPump::fill_ring() {
   std::vector<Frames> batches = frames_.take(ring_.room_end());
   if (batches.empty()) return;
   const std::size_t bytes = (batches.back().end() - batches.front().first) * ring_.place().frame_bytes;
-  auto copy = [keeps_slots = region_, ring = ring_, batches = std::move(batches)] {
+  auto copy = [keeps_slots = region_, ring = ring_, bytes, batches = std::move(batches)] {
+    const BulkCopy copy_frame(bytes);
     for (const Frames& batch : batches) {
       for (Round round = batch.first, end = batch.end(); round < end; ++round)
-        copy_bytes(batch.at(round), ring.slot(round));
+        copy_frame(batch.at(round), ring.slot(round), round + 1 < end ? batch.at(round + 1).data() : nullptr);
     }
     return batches.back().end();
   };

@@ -3,27 +3,21 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "core/bulk_copy.hpp"
 #include "core/types.hpp"
 #include "linux/disk/file_io.hpp"
 
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kSectorBytes = 512;
-constexpr std::size_t kBlockBytes = 4 * kKiB;
 constexpr std::size_t kMostLastBlocks = 4096;
 
 // In one piece of memory that begins at a block, and with zeros up to the end of a sector.
 Buffer in_sectors(const Buffer& lead, const Buffers& bytes) {
   const std::size_t size = (lead.size() + Buffer::total_size(bytes) + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
-  std::size_t skipped = 0;
-  const Buffer memory = Buffer::build(size + kBlockBytes, [&](std::span<std::byte> to) {
-    skipped = -reinterpret_cast<std::uintptr_t>(to.data()) % kBlockBytes;
-    std::byte* next = std::copy_n(lead.data(), lead.size(), &to[skipped]);
-    for (const Buffer& part : bytes) next = std::copy_n(part.data(), part.size(), next);
-    std::fill(next, &to[skipped + size], std::byte{0});
+  return build_at_block(size, [&](std::span<std::byte> to) {
+    std::fill(BulkCopy{size}(bytes, copy_bytes(lead.view(), to.data())), to.data() + size, std::byte{0});
   });
-  return memory.slice(skipped, size);
 }
 
 }  // namespace
@@ -38,7 +32,7 @@ DirectAppender::Result DirectAppender::append(const std::string& name, const Fd&
   const std::uint64_t size = status.st_size;
   if (size < offset || size > end || status.st_nlink != 1) return Result::unfit;
 
-  const std::uint64_t first = offset - offset % kBlockBytes;
+  const std::uint64_t first = offset - offset % kDiskBlockBytes;
   const Buffer lead = last.end == offset ? last.bytes : read_up_to(file, first, offset - first, 0);
   if (lead.size() < offset - first) return Result::unfit;
   const Buffer sectors = in_sectors(lead, bytes);
@@ -48,7 +42,7 @@ DirectAppender::Result DirectAppender::append(const std::string& name, const Fd&
     is_refused_ = true;
     return Result::unfit;
   }
-  keep(name, {end, Buffer::copy_of(sectors.slice(end - end % kBlockBytes - first, end % kBlockBytes).view())});
+  keep(name, {end, Buffer::copy_of(sectors.slice(end - end % kDiskBlockBytes - first, end % kDiskBlockBytes).view())});
   return Result::written;
 }
 

@@ -130,6 +130,10 @@ void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
   enqueue(path, Kind::replace, {0, std::move(bytes)}, std::move(done));
 }
 
+void FileDisk::replace_often(const std::string& path, Buffers bytes, Done done) {
+  enqueue(path, Kind::replace_often, {0, std::move(bytes)}, std::move(done));
+}
+
 void FileDisk::link(const std::string& existing, const std::string& path, Done done) {
   if (waits_for_folder(path, [=, this] { link(existing, path, done); })) return;
   const auto start = [=, this, entry = linking_.insert(path)](DiskResult) {
@@ -219,7 +223,11 @@ void FileDisk::start_next(const std::string& path) {
   Change& change = changes_.at(path).front();
   if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(
-      [this, path, kind = change.kind, extents = std::span(change.extents)] {
+      [this, path, kind = change.kind, extents = std::span(change.extents)]() mutable {
+        if (kind == Kind::replace_often) {
+          if (const auto result = folder_.replace_in_place(path, extents.front().bytes)) return *result;
+          kind = Kind::replace;
+        }
         std::size_t size = 0;
         for (const Folder::Extent& extent : extents) size += Buffer::total_size(extent.bytes);
         const auto write = [&] {

@@ -32,6 +32,7 @@ class FileDisk final : public Disk {
   void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void write_leaving_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
+  void replace_often(const std::string& path, Buffers bytes, Done done) override;
   void link(const std::string& existing, const std::string& path, Done done) override;
   void remove(const std::string& path) override;
   void remove_folder(const std::string& folder) override;
@@ -41,7 +42,7 @@ class FileDisk final : public Disk {
   Duration longest_wait() override { return std::max(readers_.longest_at_work(), writers_.longest_at_work()); }
 
  private:
-  enum class Kind { write, write_in_kept_room, write_leaving_room, replace, remove };
+  enum class Kind { write, write_in_kept_room, write_leaving_room, replace, replace_often, remove };
   struct Change {
     Kind kind;
     std::vector<Folder::Extent> extents;

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <climits>
+#include <utility>
 
 namespace tidelock {
 namespace {
@@ -37,6 +38,19 @@ Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int fl
     }
   });
   return buffer.slice(0, filled);
+}
+
+std::optional<Buffer> read_directly(const Fd& file, std::uint64_t offset, std::size_t size) {
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) < 0) return {};
+  const std::size_t lead = offset % kDiskBlockBytes;
+  const std::size_t wanted = lead + size;
+  ssize_t count = 0;
+  const Buffer blocks = build_at_block(wanted + -wanted % kDiskBlockBytes, [&](std::span<std::byte> to) {
+    const iovec all{to.data(), to.size()};
+    count = preadv2(file.get(), &all, 1, static_cast<off_t>(offset - lead), 0);
+  });
+  fcntl(file.get(), F_SETFL, 0);
+  return std::cmp_less(count, wanted) ? std::nullopt : std::optional(blocks.slice(lead, size));
 }
 
 Buffer read_if_possible(const std::filesystem::path& path, std::uint64_t offset, std::size_t size) {

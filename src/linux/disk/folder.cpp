@@ -9,6 +9,7 @@
 #include <sys/uio.h>
 
 #include <thread>
+#include <utility>
 
 #include "core/types.hpp"
 #include "linux/disk/file_io.hpp"
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxDurableNames = 8192;
+constexpr std::size_t kLeastDirectBytes = 64 * kKiB;
 constexpr int kPatientTries = 50;
 constexpr Duration kPatientPause = 10ms;
 
@@ -133,7 +135,10 @@ Buffer Folder::read_afresh(const std::string& name, std::uint64_t offset, std::s
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   posix_fadvise(file.get(), static_cast<off_t>(offset / kLargestPage * kLargestPage),
                 static_cast<off_t>(size + 2 * kLargestPage), POSIX_FADV_DONTNEED);
-  return read_up_to(file, offset, bytes_present(file, offset, size), 0);
+  size = bytes_present(file, offset, size);
+  // Page by page is dearer, but works on any file system, and gets all that lies before a bad sector.
+  const std::optional<Buffer> direct = size >= kLeastDirectBytes ? read_directly(file, offset, size) : std::nullopt;
+  return direct ? *direct : read_up_to(file, offset, size, 0);
 }
 
 bool Folder::evict(const std::string& name, std::uint64_t size) const {
@@ -183,6 +188,19 @@ DiskResult Folder::replace(const std::string& name, const Buffers& bytes, mode_t
   if (renameat(fd_.get(), draft.c_str(), fd_.get(), name.c_str()) < 0) return abandon(write_error(name));
   forget_name(name);
   return sync_name(name) ? DiskResult::ok : sync_error(name);
+}
+
+std::optional<DiskResult> Folder::replace_in_place(const std::string& name, const Buffers& bytes) {
+  const Buffer whole = Buffer::join(bytes);
+  const Fd file(openat(fd_.get(), name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat status {};
+  const bool fits = whole.size() <= kSectorBytes && file && fstat(file.get(), &status) == 0 &&
+                    S_ISREG(status.st_mode) && status.st_nlink == 1 && std::cmp_equal(status.st_size, whole.size());
+  if (!fits || !write_all(file, 0, {whole})) return {};
+  if (fdatasync(file.get()) == 0 && sync_name(name)) return DiskResult::ok;
+  const DiskResult result = sync_error(name);
+  drop_cached_pages(file);
+  return result;
 }
 
 DiskResult Folder::link(const std::string& existing, const std::string& name) {
@@ -253,9 +271,9 @@ bool Folder::make_folders_for(const std::string& name) const {
 }
 
 // A name is durable once the folder that holds it is synced, and that folder's own name is durable.
-bool Folder::sync_name(const fs::path& name) {
+bool Folder::sync_name(const std::string& name) {
   if (const std::lock_guard lock(mutex_); name.empty() || durable_names_.contains(name)) return true;
-  const fs::path parent = name.parent_path();
+  const std::string parent = fs::path(name).parent_path();
   const Fd folder = open_patiently(parent.empty() ? "." : parent, O_RDONLY | O_DIRECTORY);
   if (!folder || fsync(folder.get()) < 0 || !sync_name(parent)) return false;
   const std::lock_guard lock(mutex_);

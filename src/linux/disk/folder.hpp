@@ -41,6 +41,9 @@ class Folder {
   // Takes room for such a write, if it can. The file is created, but gets no longer.
   void allocate(const std::string& name, std::uint64_t offset, std::uint64_t size);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
+  // The same with one sync and no new file, since a sector is written whole or not at all. Gives nothing, and has done
+  // nothing, unless the file is within one sector and stays the same size.
+  std::optional<DiskResult> replace_in_place(const std::string& name, const Buffers& bytes);
   DiskResult link(const std::string& existing, const std::string& name);
   void remove(const std::string& name);
   // The same, but frees a large file's blocks in steps, and first tells `before_step` the size of each.
@@ -58,7 +61,7 @@ class Folder {
   Fd open_patiently(const std::string& name, int flags, mode_t mode = 0666) const;
   Fd create(const std::string& name, int flags, mode_t mode = 0666) const;
   bool make_folders_for(const std::string& name) const;
-  bool sync_name(const std::filesystem::path& name);
+  bool sync_name(const std::string& name);
   void forget_name(const std::string& name);
 
   std::filesystem::path path_;

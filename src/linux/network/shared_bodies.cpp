@@ -9,6 +9,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "core/bulk_copy.hpp"
 #include "core/wire.hpp"
 #include "linux/keys/cluster_key.hpp"
 #include "linux/os/host_id.hpp"
@@ -124,8 +125,7 @@ class Giver final : public Layer {
     const Place place = find_room(Buffer::total_size(body));
     if (place.bytes > 0) {
       Region& region = region_in(*mapping_);
-      std::byte* next = &region.slots[place.slot * kSlotBytes];
-      for (const Buffer& part : std::exchange(body, {})) next = copy_bytes(part.view(), next);
+      BulkCopy{place.bytes}(std::exchange(body, {}), &region.slots[place.slot * kSlotBytes]);
       place.mark(region, true);
     }
     const auto fill = [&](std::span<std::byte> to) {

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "linux/disk/file_io.hpp"
 #include "linux/os/process.hpp"
 #include "support.hpp"
 
@@ -169,6 +170,35 @@ TEST_F(RealDisk, ReplaceLeavesOnlyTheNewContent) {
   ASSERT_EQ(await<DiskResult>(loop, [&](auto done) { disk->replace("d/f", {patterned(4, 9)}, done); }), DiskResult::ok);
   EXPECT_EQ(read("d/f"), patterned(4, 9));
   EXPECT_EQ(read("d/f", 0, 4), patterned(4, 9));
+}
+
+TEST_F(RealDisk, AFileThatIsOftenReplacedIsOverwrittenOnlyIfThatCannotTear) {
+  const auto is_overwritten_by = [&](const Buffer& bytes) {
+    const Fd before(open((folder.path / "d/f").c_str(), O_RDONLY));
+    const Buffers parts{bytes.slice(0, 4), bytes.slice(4)};
+    EXPECT_EQ(await<DiskResult>(loop, [&](auto done) { disk->replace_often("d/f", parts, done); }), DiskResult::ok);
+    EXPECT_EQ(read("d/f"), bytes);
+    return read_up_to(before, 0, bytes.size(), 0) == bytes;
+  };
+  EXPECT_FALSE(is_overwritten_by(patterned(50, 1)));
+  EXPECT_TRUE(is_overwritten_by(patterned(50, 2)));
+  EXPECT_FALSE(is_overwritten_by(patterned(51, 3)));
+  EXPECT_FALSE(is_overwritten_by(patterned(50, 4)));
+  std::filesystem::create_hard_link(folder.path / "d/f", folder.path / "backup");
+  EXPECT_FALSE(is_overwritten_by(patterned(50, 5)));
+  EXPECT_FALSE(is_overwritten_by(patterned(513, 6)));
+  EXPECT_FALSE(is_overwritten_by(patterned(513, 7)));
+}
+
+TEST_F(RealDisk, AFreshReadGivesTheRightBytesAtAnyOffset) {
+  const Buffer bytes = patterned(300'007);
+  ASSERT_EQ(write("f", 0, {bytes}), DiskResult::ok);
+  for (const std::size_t offset : {0, 1, 4096, 70'001, 299'999, 300'007}) {
+    for (const std::size_t size : {std::size_t{8}, 64 * kKiB, std::size_t{100'003}, kMiB}) {
+      const auto got = await<Buffer>(loop, [&](auto done) { disk->read_afresh("f", offset, size, done); });
+      EXPECT_TRUE(got == bytes.slice(offset, size)) << offset << " " << size;
+    }
+  }
 }
 
 TEST_F(RealDisk, AListIsSortedAndLeavesOutFoldersAndUnfinishedReplacements) {
