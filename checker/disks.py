@@ -76,7 +76,9 @@ class Disk:
     def unmount(self):
         if self.kind != "folder":
             with self._sizing:
-                subprocess.run(["umount", self.root], check=True)
+                deadline = time.time() + 10  # A process that was killed may still be closing its files.
+                while subprocess.run(["umount", self.root], check=time.time() > deadline).returncode:
+                    time.sleep(0.05)
 
     def cut_power(self):
         """From now on every write and sync fails, and what was not synced is gone."""
