@@ -13,13 +13,14 @@ from host import sleep_until
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
 MEMORY_SAMPLES = 6
 BURST_S = 0.005
+BURSTS_WATCHED_S = 2  # It takes a tenth of a core.
 
 
 def watch(start, end, agent_pid):
     sleep_until(start)
     before, began, memory = counters(agent_pid), time.time(), []
     sending = collections.defaultdict(list)
-    sampler = threading.Thread(target=sample_sending, args=[end, sending])
+    sampler = threading.Thread(target=sample_sending, args=[min(end, start + BURSTS_WATCHED_S), sending])
     sampler.start()
     for sample in range(1, MEMORY_SAMPLES + 1):
         sleep_until(start + (end - start) * sample / MEMORY_SAMPLES)

@@ -24,6 +24,15 @@ inline Duration grace_for_logs(const ClusterMap& map) {
   return grace_for_logs(std::max(live, most));
 }
 
+// A machine that starts a node is sent its backlog by all its peers at once, and for that long it seems out of their
+// reach. To take it for cut off would only send the flood to the next. So this much more is allowed to one whose
+// reports still come.
+inline Duration grace_for_peers(std::size_t machines) {
+  constexpr std::size_t kFewMachines = 32;
+  constexpr Duration kPerMachine = 4ms;
+  return std::min<Duration>(kPerMachine * (std::max(machines, kFewMachines) - kFewMachines), 2s);
+}
+
 // Cloud machines stand still for up to 0.7 s, and then go on. Links may hide more, but not from a feed's sender.
 inline constexpr Duration kLongestStumble = 850ms;
 

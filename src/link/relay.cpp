@@ -14,12 +14,14 @@ constexpr int kMostDoublings = 3;  // The silence may be one long message, which
 constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link insists on take little of a core.
 constexpr Duration kLongestBeat = 20ms;
 constexpr Duration kHoldPerTrunk = 16ms;  // Likewise, where links are deep.
+constexpr std::size_t kManyTrunks = 8;
 
 Trunk::Timing timing_for(const RelayJob& job, MachineId peer) {
   constexpr int kShares = 16;
   const bool watches = std::ranges::count(job.watchers, peer) > 0;
   return {job.rounds_per_s, std::min(kHoldPerTrunk * std::ssize(job.peers), kUnwatchedSilence * 3 / 4),
-          watches ? job.watch_period : kUnwatchedSilence, (1.0 + (job.self + peer) % kShares) / kShares};
+          watches ? job.watch_period : kUnwatchedSilence, (1.0 + (job.self + peer) % kShares) / kShares,
+          job.peers.size() >= kManyTrunks};
 }
 
 // The later cell does, since the other is ready for it.

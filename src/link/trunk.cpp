@@ -8,8 +8,9 @@ namespace tidelock {
 namespace {
 constexpr std::uint8_t kBatch = 2;
 constexpr LinkId kAnnouncement = UINT32_MAX;
-constexpr LinkId kStamps = UINT32_MAX - 1;   // The round is the stamp, and the beacon the echo, if the count is 1.
-constexpr LinkId kSilence = UINT32_MAX - 2;  // The count is the sender's longest, in ms.
+constexpr LinkId kStamps = UINT32_MAX - 1;       // The round is the stamp, and the beacon the echo, if the count is 1.
+constexpr LinkId kSilence = UINT32_MAX - 2;      // The count is the sender's longest, in ms.
+constexpr LinkId kWantsCredit = UINT32_MAX - 3;  // At once, since a window is used up.
 // The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
 constexpr std::size_t kEnoughBytes = 48 * kKiB;
@@ -18,6 +19,7 @@ constexpr std::uint32_t kUnnoticedShare = 64;       // Of its lead.
 constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
 constexpr std::size_t kCachedRingBytes = 4 * kMiB;  // A slot of a larger ring has left the cache by its next turn.
 constexpr Duration kTimerSlack = 2500us;
+constexpr double kShortestWindowS = 0.3;  // Far longer than a sound round trip.
 
 // News of a slow node ends only by its age. Clocks add a tick at each hop, but here it waits for a message, and would
 // go round a corner turn for many seconds. With all of that wait it would not reach the far side.
@@ -49,6 +51,11 @@ void Trunk::set_timing(const Timing& timing) {
   double hold_s = to_seconds(timing.longest_hold);
   for (const End& end : ends_) hold_s = std::min(hold_s, static_cast<double>(end.most_held) / timing.rounds_per_s);
   timing_.longest_hold = from_seconds(hold_s);
+  for (End& end : ends_) {
+    const Round window = end.lead / 4 * 3 / 2;  // Credit comes unasked for each quarter.
+    if (timing.is_one_of_many && static_cast<double>(window) > kShortestWindowS * timing.rounds_per_s)
+      end.window = window;
+  }
   if (timing_.longest_hold < kKeepAlivePeriod) timing_.first_share = 1;
   if (!is_news || !connection_) return;
   entries_.push_back({kSilence, static_cast<std::uint32_t>(timing_.longest_silence / 1ms)});
@@ -66,8 +73,8 @@ void Trunk::attach(ConnectionPtr connection) {
   for (End& end : ends_) {
     end.told = 0;
     end.credit.reset();
-    if (!end.outbound) queue_credit(end);
   }
+  queue_all_credit();
   entries_.push_back({kSilence, static_cast<std::uint32_t>(timing_.longest_silence / 1ms)});
   flush(true);
 }
@@ -129,6 +136,12 @@ void Trunk::queue_credit(End& end) {
   entries_.push_back({end.link, more, end.told, passed_on(end.ring.reader_beacon(), timing_)});
 }
 
+void Trunk::queue_all_credit() {
+  for (End& end : ends_) {
+    if (!end.outbound) queue_credit(end);
+  }
+}
+
 // The slots are sent without a copy. None is overwritten while it waits, since only this connection brings credit.
 void Trunk::queue_frames(End& end) {
   const std::size_t frame_bytes = end.ring.place().frame_bytes;
@@ -140,6 +153,7 @@ void Trunk::queue_frames(End& end) {
     body_.emplace_back(region_, slots);
     body_bytes_ += slots.size();
     end.told += count;
+    if (end.told == end.arrived + end.window) entries_.push_back({kWantsCredit});
     if (body_bytes_ >= kBatchBytes) send_queued();
   }
 }
@@ -159,11 +173,16 @@ void Trunk::receive(const Message& message) {
   answered_ = true;
   ByteView body = message.body.view();
   bool may_send = false;
+  bool owes_credit = false;
   for (std::size_t offset = 0; offset < message.head.size(); offset += sizeof(Entry)) {
     Entry entry;
     std::memcpy(static_cast<void*>(&entry), message.head.data() + offset, sizeof entry);
     if (entry.link == kStamps) {
       take_stamps(entry);
+      continue;
+    }
+    if (entry.link == kWantsCredit) {
+      owes_credit = true;
       continue;
     }
     if (entry.link == kSilence) {
@@ -187,12 +206,13 @@ void Trunk::receive(const Message& message) {
       body = body.subspan(bytes);
     }
   }
-  if (may_send) flush();
+  if (owes_credit) queue_all_credit();
+  if (may_send || owes_credit) flush();
 }
 
 bool Trunk::take_credit(End& end, const Entry& entry) {
   Ring& ring = end.ring;
-  const bool was_awaited = !end.credit || ring.written() > *end.credit + ring.place().bound();
+  const bool was_awaited = !end.credit || ring.written() > end.sendable_end();
   if (!end.credit) {
     well_formed(entry.round < kForever && entry.count <= ring.place().bound(), "an absurd credit");
     if (entry.round + entry.count < history_start(ring, end.first)) {
@@ -203,6 +223,7 @@ bool Trunk::take_credit(End& end, const Entry& entry) {
   }
   well_formed(entry.round <= end.told, "credit for frames that were never sent");
   end.credit = entry.round;
+  end.arrived = entry.round + entry.count;
   ring.publish_read(std::max(entry.round, ring.read()), Beacon::unpack(entry.beacon));
   ring.notify_writer();
   return was_awaited;

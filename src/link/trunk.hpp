@@ -8,6 +8,9 @@
 // until there is enough for another. It never holds more than a quarter of a link's lead, so every cycle of waits keeps
 // most of its rounds in motion, nor for longer than those rounds should take. After a quiet spell, the first frame goes
 // at once.
+//
+// Hundreds of deep links may all have a backlog for one machine, and would queue seconds of it in the network, ahead of
+// that machine's pings and its feed. So among many trunks, only 3/8 of a lead is on its way at a time.
 #pragma once
 
 #include "core/loop.hpp"
@@ -29,6 +32,7 @@ class Trunk {
     Duration longest_hold{};  // However deep the links are. It holds until the next beat in any case.
     Duration longest_silence = kKeepAlivePeriod;
     double first_share = 1;  // Of a full message, after a quiet spell. Trunks differ, so they do not send all at once.
+    bool is_one_of_many = false;
   };
 
   // `gauge`, if there is one, must outlast it.
@@ -77,10 +81,13 @@ class Trunk {
     Round told = 0;               // The frames or the credit that the other side has.
     Round enough = 0;             // The count at which to send more.
     std::optional<Round> credit;  // The far reader's round, once it has spoken on this connection.
+    Round arrived = 0;            // What it had then.
+    Round window = UINT32_MAX;    // The most that may be on its way.
 
+    Round sendable_end() const { return std::min(*credit + ring.place().bound(), arrived + window); }
     Round count() const {
       if (!outbound) return ring.read();
-      return credit ? std::min(ring.written(), *credit + ring.place().bound()) : 0;
+      return credit ? std::min(ring.written(), sendable_end()) : 0;
     }
   };
   enum class Gathering : std::uint8_t {
@@ -92,6 +99,7 @@ class Trunk {
   Round frames_to_gather(const End& end) const;
   void set_gathering(Gathering gathering);
   void queue_credit(End& end);
+  void queue_all_credit();
   void queue_frames(End& end);
   bool take_credit(End& end, const Entry& entry);  // Whether frames were waiting for it.
   void send_queued();

@@ -77,7 +77,8 @@ Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 // A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
 void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
   if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear(), suspects_.clear();
-  ticker_.set_period(kPingPeriod + grace_for_logs(map_) / kPingsPerConnection);
+  ticker_.set_period(kPingPeriod +
+                     (grace_for_logs(map_) + grace_for_peers(map_.machines.size())) / kPingsPerConnection);
   guarded_.clear();
   add_sentry_duty(map_, self, guarded_);
   std::set<MachineId> wanted = guarded_;

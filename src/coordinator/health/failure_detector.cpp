@@ -1,5 +1,7 @@
 #include "coordinator/health/failure_detector.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/grace.hpp"
 
 namespace tidelock {
@@ -191,6 +193,8 @@ std::vector<MachineId> FailureDetector::enter_verdicts(ClusterRecord& cluster) {
         now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
     calling_roll_ |= machine.up && !missed;
     if (machine.up && missed && may_judge()) {
+      if (roll_.is_excluded_as(id, Exclusion::Cause::cut_off))
+        spdlog::info("machine {} is cut off from {}", machine.name, cluster.machines[roll_.exclusion(id)->other].name);
       machine.up = false;
       lost.push_back(id);
     }
@@ -244,7 +248,10 @@ void FailureDetector::hear_witnesses() {
   const auto is_overdue = [&](MachineId id) {
     return loop_.now() - by_id_[id]->heard_at > std::max(lateness_limit(), by_id_[id]->hidden);
   };
-  const auto hidden = [&](MachineId id) { return is_alive(id) ? by_id_[id]->hidden : 0ms; };
+  const auto patience = [&, least = tolerance()](MachineId id) {
+    if (!is_alive(id)) return least;
+    return std::max(least, by_id_[id]->hidden) + (is_overdue(id) ? 0ms : grace_for_peers(by_id_.size()));
+  };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
   std::vector<MachineId> deaf;  // They hear none of their peers.
@@ -254,10 +261,10 @@ void FailureDetector::hear_witnesses() {
     late += is_overdue(id) ? 1 : 0;
     for (const auto& [run, share] : by_id_[id]->report.runs) {
       const auto misses = [&](const TrunkLag& trunk) {
-        return trunk.silent && trunk.round_trip_us * 1us > std::max(tolerance(), hidden(trunk.peer));
+        return trunk.silent && trunk.round_trip_us * 1us > patience(trunk.peer);
       };
       const auto is_deaf_to = [&](const TrunkLag& trunk) {
-        return trunk.silent && trunk.round_trip_us * 1us > std::max(tolerance(), hidden(id));
+        return trunk.silent && trunk.round_trip_us * 1us > patience(id);
       };
       if (is_overdue(id)) continue;
       std::vector<TrunkLag> watched;

@@ -1,10 +1,12 @@
 #include "coordinator/health/partitions.hpp"
 
+#include "cluster/grace.hpp"
+
 namespace tidelock {
 namespace {
 
 // When a partition heals, complaints outlive it until the next ping.
-constexpr Duration kStaleComplaint = 1s;
+Duration stale_complaint(const Roll& roll) { return 1s + grace_for_peers(roll.size()) / 2; }
 
 bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
   return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
@@ -47,7 +49,7 @@ void Partitions::gather(const ClusterRecord& cluster, const Roll& roll, Time now
       since_[partition] = before.contains(partition) ? before.at(partition) : now;
       // Its peers have stopped watching it, and so do not complain too.
       if (cluster.percent_kept(id) < 100 || (!cluster.machines[id].up && !roll[id]->hears_coordinator)) continue;
-      if (now - since_[partition] >= kStaleComplaint && roll[peer]->unreachable.empty()) deaf_.insert(peer);
+      if (now - since_[partition] >= stale_complaint(roll) && roll[peer]->unreachable.empty()) deaf_.insert(peer);
     }
   }
 }
@@ -56,7 +58,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   gather(map, roll, now);
   std::map<MachineId, int> partitions_of;
   for (const auto& [partition, since] : since_) {
-    if (now - since >= kStaleComplaint) ++partitions_of[partition.first], ++partitions_of[partition.second];
+    if (now - since >= stale_complaint(roll)) ++partitions_of[partition.first], ++partitions_of[partition.second];
   }
   // One that is in several partitions is their likely cause. One that is down already costs nothing to keep down, and
   // one that a seal waits for costs the most. The peer of one that is mending may have the only copy.
@@ -80,7 +82,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
     auto [aside, kept] = partition;
     if (set_aside.contains(aside) || set_aside.contains(kept) || heard - set_aside.size() <= 2) continue;
     if (worth(kept) < worth(aside)) std::swap(aside, kept);
-    if (!map.machines[aside].up || now - since >= kStaleComplaint) set_aside[aside] = kept;
+    if (!map.machines[aside].up || now - since >= stale_complaint(roll)) set_aside[aside] = kept;
   }
   // So many complaints are more likely to mean overload, which fewer machines would only make worse.
   const bool is_overload = set_aside.size() > std::max<std::size_t>(2, heard / 3);

@@ -77,6 +77,26 @@ TEST(DeepLinks, FlatOutTheClocksKeepNearTheSlowestNodesSpeedAndTheLastFramesArri
       array.world.run_until([&] { return array.cluster.plan().state == RunState::done; }, array.world.now() + 5s));
 }
 
+TEST(DeepLinks, AMachineThatGoesBackIsSentOnlyPartOfItsBacklogInEachRoundTrip) {
+  Array array(12);
+  array.run_for(3s);
+  const Computer& victim = array.computer(4);
+  constexpr Duration kRoundTrip = 20ms;
+  array.computer(4).sickness.delay = kRoundTrip;
+  std::map<std::pair<const Process*, std::int64_t>, std::size_t> frames;  // By sender and round trip.
+  std::size_t most = 0;
+  array.world.fabric().on_delivery = [&](const Process& from, const Process& to, Lane lane, const Message& message) {
+    if (lane == Lane::frames && &to.computer() == &victim)
+      most = std::max(most, frames[{&from, array.world.now() / kRoundTrip}] += message.body.size() / 4);
+  };
+  array.cluster.node_process(2 + 2 * 4)->kill();
+  array.run_for(5s);
+  array.world.fabric().on_delivery = nullptr;
+  EXPECT_THAT(array.went_back, testing::ElementsAre("engine4", "feed4"));
+  EXPECT_EQ(most, kDelay * 3 / 8);
+  EXPECT_EQ(array.share_centred(), 1);
+}
+
 TEST(DeepLinks, ARewindReadsItsFeedsFromMemory) {
   Array array(10, {.clock = {.rate = kRate}}, {.memory_bytes = 200 * kKiB});
   array.run_for(6s);

@@ -91,6 +91,36 @@ TEST_F(Roll, AmongSixHundredASilentMachineIsNoticedNearlyAsSoon) {
   EXPECT_THAT(pass(300ms, all), ElementsAre(599));
 }
 
+// Among 500, machine 9 reports, but its peers have something against it.
+struct Flooded : Roll {
+  Duration time_until_one_is_down(const std::function<void(Report&, Duration)>& complain) {
+    for (MachineId id = 5; id < 500; ++id) map.machines.push_back(machine(id));
+    const Time began = world.now() + 3s;
+    for (; world.now() < began + 10s; world.run_for(map.report_period())) {
+      for (MachineId id = 0; id < map.machines.size(); ++id) {
+        Report said = report(machine(id));
+        if (id < 8 && world.now() > began) complain(said, world.now() - began);
+        detector->hear(said);
+      }
+      if (!detector->update(map).empty()) break;
+    }
+    return world.now() - began;
+  }
+};
+
+TEST_F(Flooded, ItsWatchersMustMissItForOverTwoSeconds) {
+  const Duration took = time_until_one_is_down([](Report& said, Duration silence) {
+    said.runs[1].trunks = {{.peer = 9, .round_trip_us = static_cast<std::uint32_t>(silence / 1us), .silent = true}};
+  });
+  EXPECT_NEAR(to_seconds(took), 2.5, 0.4);
+}
+
+TEST_F(Flooded, AComplaintMustOutlastThePingAfterIt) {
+  const Duration took =
+      time_until_one_is_down([](Report& said, Duration) { said.unreachable = {machine(9).incarnation}; });
+  EXPECT_NEAR(to_seconds(took), 2.1, 0.4);
+}
+
 TEST_F(Roll, AClosedConnectionIsFatalSoonerUnlessTheAgentDialsAgain) {
   pass(2s);
   detector->hung_up("m3", 103);
