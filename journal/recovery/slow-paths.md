@@ -19,6 +19,9 @@ The limit is 0.85 s. Among about 16 remote feeds in that run of 220 s, one more 
 A path has two ends, and a machine that is set aside for its network must go on sending its own antenna. So to blame the head each time would set one spare aside after another. [The guide](../../docs/sick-machines.md#slow-paths) has the rule.
 Its first version set both ends aside, one step apart: a sender that has just gone down has no round trips, and is not doubted until the next step.
 
+A run on 499 machines showed two more gaps. A sender with no nodes lost half of each second for minutes, and the rule would have spared it; but it stored shards of nine logs, which are more bytes than its feed.
+And no machine was ever found slow there, since all were excused for 4 s after any recovery, and one was always that young. Now only the cells that went back are, unless they are a sixteenth of all.
+
 ## Where the wait went
 
 From that run's events, commit marks and acknowledgements, in seconds.

@@ -36,16 +36,34 @@ MachineId machine_of_sender(const Plan& plan, const Holding& head) {
   return found == plan.machines.end() ? kNoMachine : static_cast<MachineId>(found - plan.machines.begin());
 }
 
+// Null if the feed is closed, or has a sender on its head's computer.
+const Holding* head_if_remote(const Plan& plan, const RunReports& reports, LogId feed) {
+  const Tail& tail = plan.logs[feed].tail;
+  const Holding* head = tail.state == TailState::open ? reports.lenient().holding(tail.head(), feed) : nullptr;
+  return head == nullptr || std::ranges::count(head->senders, plan.machines[tail.head()].host) > 0 ? nullptr : head;
+}
+
+bool is_slow(const Holding& head) { return head.sender_trip_ms * 1ms >= kLongRoundTrip; }
+
 }  // namespace
+
+std::vector<MachineId> senders_catching_up(const Plan& plan, const RunReports& reports) {
+  std::vector<MachineId> senders;
+  for (LogId log = 0; log < plan.logs.size() && !reports.cluster().stragglers.empty(); ++log) {
+    const Holding* head = head_if_remote(plan, reports, log);
+    const MachineId sender = head != nullptr && is_slow(*head) ? machine_of_sender(plan, *head) : kNoMachine;
+    if (sender != kNoMachine && reports.percent_kept(sender) == 0) senders.push_back(sender);
+  }
+  return senders;
+}
 
 // Only when frames come, since a sender that has stopped may have had no more.
 void SlowPaths::Feed::charge(const Holding& holding, double rate, Time now) {
-  const bool is_slow = holding.sender_trip_ms * 1ms >= kLongRoundTrip;
-  if (holding.committed <= committed && is_slow) return;
+  if (holding.committed <= committed && is_slow(holding)) return;
   const Duration took = now - std::exchange(committed_at, now);
   const Round before = std::exchange(committed, std::max(committed, holding.committed));
   const double worth_s = std::min(static_cast<double>(committed - before) / rate, to_seconds(took + lost));
-  const Duration most = is_slow ? kMostForOnePause : -took / kSlowerToForgive;
+  const Duration most = is_slow(holding) ? kMostForOnePause : -took / kSlowerToForgive;
   lost = std::clamp(lost + std::min(took - from_seconds(worth_s), most), 0ns, kLongestStumble);
 }
 
@@ -55,10 +73,12 @@ MachineId SlowPaths::Feed::blame(MachineId sender, const RunReports& reports, do
   const double sender_us = round_trip_us(reports, sender);
   const bool has_moved = now - moved_at < kMoveMemory;
   if (has_moved) moved_at = now;
-  const bool doubts_sender = sender != kNoMachine && (reports.latest(sender) == nullptr || reports.is_doubted(sender));
+  // One with no nodes still stores others' shards, and to set it aside costs no rewind.
+  const bool is_sender_first = sender != kNoMachine && reports.cluster().machines[sender].cores > 0 &&
+                               (sender_us == 0 || reports.is_doubted(sender));
   const bool one_stands_out = std::max(head_us, sender_us) >= kClearlySlower * usual_trip_us;
-  if (one_stands_out ? sender_us > head_us : has_moved || doubts_sender)
-    return sender_us > 0 ? sender : kNoMachine;  // With no nodes, it has its network for the feed alone already.
+  if (one_stands_out ? sender_us > head_us : has_moved || is_sender_first)
+    return sender != kNoMachine && reports.takes_work(sender) ? sender : kNoMachine;
   blamed_head_at = now;
   return head;
 }
@@ -69,8 +89,8 @@ std::set<MachineId> SlowPaths::update(const Plan& plan, const RunReports& report
   std::size_t losing = 0;
   for (LogId log = 0; log < feeds_.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
-    const Holding* holding = tail.state == TailState::open ? reports.lenient().holding(tail.head(), log) : nullptr;
-    if (holding == nullptr || std::ranges::count(holding->senders, plan.machines[tail.head()].host) > 0) continue;
+    const Holding* holding = head_if_remote(plan, reports, log);
+    if (holding == nullptr) continue;
     Feed& feed = feeds_[log];
     if (feed.head != tail.head()) {
       const Time moved_at = now - feed.blamed_head_at < kMoveMemory ? now : feed.moved_at;

@@ -11,9 +11,12 @@
 
 namespace tidelock {
 
+// Those that have been set aside, and whose feeds still queue on their way. They are not to be given work yet.
+std::vector<MachineId> senders_catching_up(const Plan& plan, const RunReports& reports);
+
 class SlowPaths {
  public:
-  // `rate` is what each feed should make. Gives nobody if many feeds are slow.
+  // `rate` is what each feed should make. Gives nobody if most feeds are slow.
   std::set<MachineId> update(const Plan& plan, const RunReports& reports, double rate, Time now);
 
  private:

@@ -131,6 +131,7 @@ void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const Ro
   const Time now = loop_.now();
   auto [id, symptom, percent_kept] = accusation;
   Record& record = records_[id];
+  if (record.is_set_aside() && symptom == Symptom::network) record.rests_since = now;
   if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell)) return;
   if (record.sentence && record.sentence->loses_only_logs() && symptom == Symptom::disk)
     return void(record.sentence->loses_heads = true);

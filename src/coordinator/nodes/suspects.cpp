@@ -27,6 +27,7 @@ constexpr std::size_t kMostAtOnce = 2;
 constexpr double kLongRoundTripUs = 50'000;  // No round trip fills a deep link, but no sound card queues for so long.
 constexpr double kHalfFullPercent = 50;
 constexpr int kPatiencesToRecover = 4;
+constexpr std::size_t kPeersThatFeelARecovery = 16;
 constexpr double kSharedMachineShortfall = 0.5;  // The most that a run loses if one machine does the work of two.
 constexpr double kMostlyIdle = 0.5;
 constexpr double kSomeGuilt = 0.25;
@@ -118,10 +119,7 @@ std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
 std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace,
                                          std::span<const MachineId> laggards, Time now) {
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
-  if (std::exchange(generation_, plan.generation) != plan.generation) {
-    std::erase_if(readiness_, [&](const auto& entry) { return plan.cell_of(entry.first) == plan.generation; });
-    if (plan.generation > 1) recovery_began_ = now;
-  }
+  follow_recoveries(plan, now);
   Signs signs = find_signs(plan, reports, pace, elapsed);
   add_laggards(signs, laggards, plan, reports);
   add_slow_paths(signs, plan, reports, pace);
@@ -144,6 +142,7 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
     accusations.push_back(accusation(suspect, plan, pace));
     if (suspect.second == Symptom::disk) guilt = 0;  // It loses its logs in two steps, and must earn the second afresh.
   }
+  for (const MachineId id : senders_catching_up(plan, reports)) accusations.push_back({id, Symptom::network});
   return accusations;
 }
 
@@ -187,9 +186,22 @@ Suspects::Signs Suspects::find_signs(const Plan& plan, const RunReports& reports
   return signs;
 }
 
-// A cell that catches up is as busy as it can be, and so are its peers. To move more would only add to that.
+void Suspects::follow_recoveries(const Plan& plan, Time now) {
+  if (const Generation last = std::exchange(generation_, plan.generation); last != plan.generation) {
+    std::erase_if(readiness_, [&](const auto& entry) { return plan.cell_of(entry.first) == plan.generation; });
+    for (const MachineId id : plan.placement) {
+      if (plan.cell_of(id) > std::max<Generation>(last, 1))
+        recovering_until_[id] = now + kPatiencesToRecover * plan.patience_with(id);
+    }
+  }
+  std::erase_if(recovering_until_, [&](const auto& entry) { return entry.second <= now; });
+}
+
+// A cell that catches up is as busy as it can be, and so are its peers, unless they are many to share that. To move
+// more would only add to it.
 bool Suspects::is_recovering(MachineId id, const Plan& plan) const {
-  return *updated_at_ - recovery_began_ < kPatiencesToRecover * plan.patience_with(id);
+  if (recovering_until_.contains(id)) return true;
+  return plan.patience_with(id) > 0ms && kPeersThatFeelARecovery * recovering_until_.size() >= plan.machines.size();
 }
 
 // They have had their slack already. Each needs a spare for every feed, or some other machine would be the next.
@@ -216,7 +228,8 @@ void Suspects::add_slow_paths(Signs& signs, const Plan& plan, const RunReports& 
   const std::set<MachineId> found = slow_paths_.update(plan, reports, rate, *updated_at_);
   if (found.size() > most_that_stand_out(plan)) return;
   for (const MachineId id : found) {
-    if (!is_recovering(id, plan) && has_better_spare(id, plan, reports))
+    const bool has_nodes = std::ranges::count(plan.placement, id) > 0;
+    if (!is_recovering(id, plan) && (!has_nodes || has_better_spare(id, plan, reports)))
       signs[{id, Symptom::network}] = {plan.report_period() / 2, INFINITY};
   }
 }

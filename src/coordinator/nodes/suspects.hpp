@@ -49,6 +49,7 @@ class Suspects {
   void add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
                     const RunReports& reports) const;
   void add_slow_paths(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace);
+  void follow_recoveries(const Plan& plan, Time now);
   bool is_recovering(MachineId id, const Plan& plan) const;
   std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports, Time now);
   std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
@@ -64,8 +65,8 @@ class Suspects {
   std::map<MachineId, Readiness> readiness_;     // Of its present cell.
   SlowPaths slow_paths_;
   Generation generation_ = 0;
-  Time recovery_began_ = -kNever;
-  FadingPeak others_round_trip_us_{1s};  // On a noisy network the quiet moments are no measure.
+  std::map<MachineId, Time> recovering_until_;  // Of the cells that have lately gone back.
+  FadingPeak others_round_trip_us_{1s};         // On a noisy network the quiet moments are no measure.
   std::optional<Time> updated_at_;
 };
 

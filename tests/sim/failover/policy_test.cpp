@@ -46,6 +46,7 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
   LogId feed = 0;          // One whose machine neither coordinates nor has the output.
   MachineId victim = 0;
   Duration senders_late_by{};
+  std::uint32_t machines = kMachines;
   enum class Antennas { at_heads, at_next_heads, outside } antennas = Antennas::at_heads;
   std::vector<Process*> senders;  // By feed,
   std::vector<Round> backlogs;    // as of their last frames.
@@ -59,11 +60,11 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
       made = round;
       longest_gap = std::max(longest_gap, world.now() - std::exchange(made_at, world.now()));
     };
-    for (HostId host = 1; host <= kMachines; ++host) {
+    for (HostId host = 1; host <= machines; ++host) {
       cluster.add_machines(1, {.cores = 4, .log_tuning = {.backlog_bytes = 700 * kFrameBytes}, .host = host});
       if (host == 1) world.run_for(100ms);
     }
-    RunOptions options{.clock = {.rate = rate}, .machines = kMachines};
+    RunOptions options{.clock = {.rate = rate}, .machines = machines};
     if (!is_sent) options.synthetic = 1;
     options.fixed_heads = antennas == Antennas::at_next_heads;
     ASSERT_TRUE(cluster.submit(parse_graph(corner_turn(), "turn.toml", cluster.workload().catalog), options));
@@ -280,6 +281,34 @@ TEST_P(Policy, ASendersOwnMachineLosesItsWorkIfItsCardIsTheSlowOne) {
   EXPECT_EQ(nodes_on(victim), 0);
   EXPECT_EQ(head(sent), its_head);
   EXPECT_LT(backlogs[sent], kRate / 10);
+}
+
+TEST_P(Policy, ASlowSenderWithNoNodesLosesItsShardsUntilItHasCaughtUp) {
+  start_with(Antennas::at_next_heads);
+  const MachineId sender = head((feed + 1) % kFeeds);
+  freeze(sender, 3s);
+  run_for(8s);
+  ASSERT_TRUE(plan().machines[sender].up);
+  ASSERT_EQ(nodes_on(sender), 0);
+  throttle_path(0.7);
+  run_for(5s);
+  EXPECT_FALSE(world.run_until([&] { return plan().machines[sender].up; }, world.now() + 70s));
+  EXPECT_EQ(logs_on(sender), 0);
+  EXPECT_EQ(plan().generation, 2U);
+  throttle_path(100);
+  EXPECT_TRUE(world.run_until([&] { return plan().machines[sender].up; }, world.now() + 120s));
+}
+
+TEST_P(Policy, AmongManyASlowMachineIsFoundThoughOthersKeepRecovering) {
+  machines = 20;
+  start_with(Antennas::outside);
+  const NodeId crasher = 1 + 3 * ((feed + 1) % kFeeds);
+  for (int crashes = 0; crashes < 4; ++crashes, run_for(2500ms)) {
+    cluster.node_process(crasher)->kill();
+    throttle_path(0.7);
+  }
+  EXPECT_EQ(nodes_on(victim), 0);
+  EXPECT_LT(longest_wait_s(), 1.2);
 }
 
 TEST_P(Policy, NeitherStumblesNorALateAntennaAreASlowPath) {
