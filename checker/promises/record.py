@@ -34,6 +34,7 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "confined": ([6], 1, "lose_one_cell", "lose_one_cell"),
     "torrent": ([3, 6], 1, "torrent", "torrent"),
     "deep": ([5, 6], 1, "kill_storm kill_storm flurry flurry storm lasting lose_in_a_storm frozen_node calm_audit stop_and_resume", "kill_storm flurry"),
+    "turn": ([9, 10], 1, "kill_storm flurry storm lasting lose_disks frozen_node drain rebalance stop_and_resume", "frozen_node lasting kill_storm"),
     "strangers": ([3, 5], 1, "another_station", "another_station"),
 }
 APART = ("recording", "failed", "confined", "torrent")  # Their episodes bring runs of their own, so the main one is small.
@@ -64,6 +65,11 @@ def begin(profile, world, lab, rng, machines):
     if profile == "deep":  # A cut then takes seconds to cross the graph, so cells start from cuts that others have yet to reach.
         graph = large_graph(rng, "main", size, rate, "ab", 6)
         for link in graph["link"]: link |= {"delay": (delay := rng.choice([link["delay"], 30 * link["delay"], 30 * link["delay"]])), "bound": 2 * delay}
+    if profile == "turn":  # Every machine has deep links to every other, so only part of a backlog may be on its way to one that went back.
+        graph, names = large_graph(rng, "main", 64, 500, "ab"), [f"c{i}" for i in range(machines)]
+        graph["node"] += [{"name": name, "stage": "mix", "params": {"seed": rng.getrandbits(32)}, "machine": f"m{i}"} for i, name in enumerate(names)]
+        pairs = [("x", names[0]), (names[-1], "z"), *((a, b) for a in names for b in names if a != b)]
+        graph["link"] += [{"from": a, "to": b, "delay": (delay := rng.randint(450, 900)), "bound": 2 * delay} for a, b in pairs]
     main = Run(lab, "main", graph)
     if profile == "sources": add_sources(world, main)
     world.boot(machines)
