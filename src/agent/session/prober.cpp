@@ -118,10 +118,10 @@ void Prober::take_up_suspects() {
 }
 
 void Prober::check_oldest_connection() {
-  const std::set<Address> dialled = others_.take_dialled();
+  const std::set<Address> in_vain = others_.take_unanswered();
   for (auto& [id, peer] : peers_)
     peer.owes_check |= map_.machines.size() <= kFewMachines || guarded_.contains(id) ||
-                       (peer.connection && dialled.contains(map_.machines[id].address));
+                       (peer.connection && in_vain.contains(map_.machines[id].address));
   const auto age = [&](const auto& entry) {
     return entry.second.owes_check && entry.second.unanswered == 0 ? pings_ - entry.second.dialled_at : 0;
   };

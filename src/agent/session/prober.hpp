@@ -4,9 +4,9 @@
 // It pings only the few machines that this one shares a log with. Those that it shares links with can be hundreds, and
 // their trunks say which of them are worth a ping.
 //
-// A firewall may spare only old connections. So a peer is dialled afresh after anything else here has dialled it, or
-// if its trunk is silent. Among many machines that is all, but that three keep dialling the coordinator for its
-// clients.
+// A firewall may spare only old connections. So a peer is dialled afresh after anything else here has dialled it in
+// vain, or if its trunk is silent. Among many machines that is all, but that three keep dialling the coordinator for
+// its clients.
 #pragma once
 
 #include "agent/session/noting_network.hpp"
