@@ -20,6 +20,10 @@ constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 constexpr Duration kStallPatience = 2s;
 
+bool is_same(const StoredCut& one, const StoredCut& other) {
+  return one.cut == other.cut && one.durable == other.durable && one.nodes == other.nodes;
+}
+
 }  // namespace
 
 bool CutKeeper::are_enough(const std::vector<Copy>& copies, const auto& counts, std::size_t enough) const {
@@ -147,18 +151,54 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunRepor
   return start;
 }
 
+// Most of what a machine has is as it was at the last step, so only the changes are made.
 void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
-  for (Part& part : parts_) part.cuts.clear();
+  static const std::vector<StoredCut> kNothing;
+  if (std::exchange(has_borrowed_, false) || stocks_.size() != plan.machines.size()) {
+    for (Part& part : parts_) part.cuts.clear();
+    stocks_.assign(plan.machines.size(), {});
+  }
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     const RunReport* report = reports.latest(machine);
-    if (report == nullptr) continue;
-    for (const StoredCut& stored : report->checkpoints) {
-      for (const NodeId node : stored.nodes) {
-        parts_[shape_.part.at(node)].cuts[stored.cut][node].push_back(
-            {machine, stored.durable, reports.is_leaving(machine)});
-      }
+    const std::vector<StoredCut>& now = report != nullptr ? report->checkpoints : kNothing;
+    const bool leaving = reports.is_leaving(machine);
+    Stock& before = stocks_[machine];
+    if (before.leaving == leaving && std::ranges::equal(before.cuts, now, is_same)) continue;
+    const auto is_also_in = [&](const std::vector<StoredCut>& cuts, const StoredCut& stored) {
+      return before.leaving == leaving && std::ranges::any_of(cuts, std::bind_front(is_same, std::cref(stored)));
+    };
+    for (const StoredCut& stored : before.cuts) {
+      if (!is_also_in(now, stored)) remove_copies(stored, machine);
     }
+    for (const StoredCut& stored : now) {
+      if (!is_also_in(before.cuts, stored)) add_copies(stored, {machine, stored.durable, leaving});
+    }
+    before = {now, leaving};
   }
+}
+
+void CutKeeper::add_copies(const StoredCut& stored, const Copy& copy) {
+  for (const NodeId node : stored.nodes) {
+    std::vector<Copy>& copies = parts_[shape_.part.at(node)].cuts[stored.cut][node];
+    copies.insert(std::ranges::upper_bound(copies, copy.machine, {}, &Copy::machine), copy);
+  }
+}
+
+void CutKeeper::remove_copies(const StoredCut& stored, MachineId machine) {
+  const auto is_it = [&](const Copy& copy) { return copy.machine == machine && copy.durable == stored.durable; };
+  for (const NodeId node : stored.nodes) {
+    std::map<Round, Copies>& cuts = parts_[shape_.part.at(node)].cuts;
+    Copies& by_node = cuts[stored.cut];
+    const auto copies = by_node.try_emplace(node).first;
+    std::erase_if(copies->second, is_it);
+    if (copies->second.empty()) by_node.erase(copies);
+    if (by_node.empty()) cuts.erase(stored.cut);
+  }
+}
+
+void CutKeeper::add_lent_copy(Round cut, NodeId node, MachineId machine) {
+  parts_[shape_.part[node]].cuts[cut][node].push_back({.machine = machine, .lent = true});
+  has_borrowed_ = true;
 }
 
 // A replay needs only its first. An audit goes back to the last checkpoint that it is known to have reached. From any
@@ -186,8 +226,7 @@ void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::ve
       for (const Shelf& shelf : records) {
         if (!shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
         for (const NodeId node : shelf.nodes) {
-          if (node < shape_.part.size() && shape_.part[node] == id)
-            parts_[id].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+          if (node < shape_.part.size() && shape_.part[node] == id) add_lent_copy(cut, node, shelf.machine);
         }
       }
     }
@@ -202,7 +241,7 @@ void CutKeeper::borrow_retained(const Plan& plan, const CutKeeper& lender) {
     if (!theirs.has_whole(cuts[id]) || std::ranges::count(theirs.directive.retained, cuts[id]) == 0) continue;
     for (const auto& [node, copies] : theirs.cuts.at(cuts[id])) {
       for (const Copy& copy : copies) {
-        if (!copy.lent) parts_[id].cuts[cuts[id]][node].push_back({.machine = copy.machine, .lent = true});
+        if (!copy.lent) add_lent_copy(cuts[id], node, copy.machine);
       }
     }
   }

@@ -94,6 +94,12 @@ class CutKeeper {
     bool has_whole(Round cut) const { return cuts.contains(cut) && cuts.at(cut).size() == nodes.size(); }
   };
 
+  // What the parts' cuts say that one machine has.
+  struct Stock {
+    std::vector<StoredCut> cuts;
+    bool leaving = false;
+  };
+
   // How the present generation is getting on in one part.
   struct Start {
     Round cut = 0;                 // Where its new cells began; kForever while it is halted.
@@ -104,6 +110,9 @@ class CutKeeper {
 
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
   void gather(const Plan& plan, const RunReports& reports);
+  void add_copies(const StoredCut& stored, const Copy& copy);
+  void remove_copies(const StoredCut& stored, MachineId machine);
+  void add_lent_copy(Round cut, NodeId node, MachineId machine);
   std::set<Round> recorded_starts(PartId id, const Plan& plan, const Progress& progress) const;
   void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records);
   void borrow_retained(const Plan& plan, const CutKeeper& lender);
@@ -132,6 +141,8 @@ class CutKeeper {
   std::shared_ptr<const Graph> graph_;
   CutShape shape_;
   std::vector<Part> parts_;
+  std::vector<Stock> stocks_;  // By machine.
+  bool has_borrowed_ = false;  // The parts' cuts have more than those.
   Keepers keepers_;
   std::size_t enough_ = 2;  // Copies of a snapshot.
   std::size_t in_memory_ = 2;
