@@ -1,6 +1,8 @@
 #include "linux/host/linux_host.hpp"
 
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 
 #include <future>
 
@@ -13,6 +15,8 @@ namespace tidelock {
 namespace {
 
 constexpr std::size_t kMostHugeBytes = 256 * kMiB;  // The loop waits while they are cleared, and must keep reporting.
+constexpr std::size_t kLeastSlowBytes = 16 * kMiB;
+constexpr Duration kReleasePause = 400ms;
 
 Fd make_bell() { return Fd(or_fail(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")); }
 
@@ -22,6 +26,23 @@ Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
     eventfd_read(fd, &count);
     task();
   });
+}
+
+// Whoever lets go of a region last frees its pages. For a full history that takes a tenth of a second, just when a loop
+// or a node has the next generation to start. So a thread does, when they have.
+void release_later(MappedRegion* region) {
+  std::unique_ptr<MappedRegion> owned(region);
+  if (region->bytes().size() < kLeastSlowBytes) return;
+  try {
+    start_thread("region-release", [last = std::shared_ptr(std::move(owned))] {
+      std::this_thread::sleep_for(kReleasePause);
+      // The loops cannot map memory during one such call.
+      for (std::size_t at = 0; at + kHugePageBytes <= last->bytes().size(); at += kHugePageBytes)
+        madvise(&last->bytes()[at], kHugePageBytes, MADV_DONTNEED);
+    }).detach();
+  } catch (const std::exception& error) {
+    spdlog::warn("a region is released at once: {}", error.what());
+  }
 }
 
 }  // namespace
@@ -48,8 +69,9 @@ RegionPtr LinuxHost::make_region(std::size_t bytes, bool crowded) {
   const bool huge = crowded && bytes >= kHugePageBytes && bytes <= kMostHugeBytes;
   if (huge) bytes += -bytes % kHugePageBytes;
   require_memory(bytes);
-  auto region = std::make_shared<MappedRegion>(Mapping::create("tidelock-region", bytes),
-                                               MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
+  std::shared_ptr<MappedRegion> region(
+      new MappedRegion(Mapping::create("tidelock-region", bytes), {agent_bell_.get(), relay_bell_.get()}),
+      release_later);
   if (!huge) return region;
   // On a busy host this can take a second, and an agent that is silent for so long is taken for dead.
   const auto done = std::make_shared<std::promise<void>>();
