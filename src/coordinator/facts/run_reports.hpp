@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/health/failure_detector.hpp"
+#include "core/machine_set.hpp"
 
 namespace tidelock {
 
@@ -23,7 +24,13 @@ class RunReports {
     return is_leaving(id) || (!takes_work(id) && cluster_.standing(id) != Standing::in_service);
   }
   bool calling_roll() const { return detector_.calling_roll(); }
-  bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
+  bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id) || kept_for_others_.contains(id); }
+  // The same, for a run to which those disks are as good as full.
+  RunReports without_room_on(MachineSet machines) const {
+    RunReports reports = *this;
+    reports.kept_for_others_ = std::move(machines);
+    return reports;
+  }
   // A machine with a slow disk follows no log, and if that is not enough, it leads none either.
   bool is_too_slow_to_follow(MachineId id) const {
     return cluster_.stragglers.contains(id) && cluster_.stragglers.at(id).loses_only_logs();
@@ -98,6 +105,7 @@ class RunReports {
   const FailureDetector& detector_;
   const ClusterRecord& cluster_;
   RunId run_;
+  MachineSet kept_for_others_;
   bool lenient_ = false;
 };
 

@@ -97,6 +97,13 @@ std::uint64_t room_elsewhere(const LogLayout& feed, const std::vector<std::uint6
 }
 
 // A guest's logs stop short of what the other runs need. A retention that is far too long for the disks is no need.
+double room_for_guests(double free_bytes, double of_others_bytes) {
+  return free_bytes - kFileBytes - (of_others_bytes < 2 * free_bytes ? of_others_bytes : 0);
+}
+
+// Every open run may be given the same room, and the figure is a moment old.
+double shares_of_room(const RunReports& reports) { return static_cast<double>(reports.cluster().open.size() + 1); }
+
 std::map<LogId, Round> guest_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
                                     const std::vector<Room>& rooms, double shares) {
   std::map<LogId, Round> limits;
@@ -107,8 +114,7 @@ std::map<LogId, Round> guest_limits(const Plan& plan, const RunSteering& run, co
       if (!reports.free_bytes(member.machine)) continue;
       const auto free_bytes = static_cast<double>(*reports.free_bytes(member.machine));
       const Room& room = rooms[member.machine];
-      const double kept = kFileBytes + (room.of_others_bytes < 2 * free_bytes ? room.of_others_bytes : 0);
-      fits = std::min(fits, (free_bytes - kept) / (room.all_bytes * shares));
+      fits = std::min(fits, room_for_guests(free_bytes, room.of_others_bytes) / (room.all_bytes * shares));
     }
     limits[log] = std::min(kForever, run.progress().committed(log) + static_cast<Round>(std::max(fits, 0.0)));
   }
@@ -133,14 +139,31 @@ void add_claims(RoomClaims& total, const RoomClaims& more, double times) {
   }
 }
 
+// Room comes and goes by whole files, so a disk that was left must have gained more than that.
+MachineSet disks_to_go_round(const Plan& plan, const RunReports& reports, RoomClaims of_others,
+                             const MachineSet& before) {
+  if (!plan.options.guest || plan.ended()) return {};
+  of_others.resize(plan.machines.size());
+  double least_bytes = kLeastLeadBytes;
+  for (const LogLayout& log : plan.logs) least_bytes += log.borrowed ? 0 : shares_of_room(reports) * log.frame_bytes;
+  MachineSet tight = MachineSet::where(plan.machines.size(), [&](MachineId id) {
+    const std::optional<std::uint64_t> free_bytes = reports.free_bytes(id);
+    return free_bytes && room_for_guests(static_cast<double>(*free_bytes), of_others[id].needed_bytes) <
+                             least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
+  });
+  const Seats others(reports.racks(), [&](MachineId id) {
+    return reports.takes_work(id) && !reports.short_of_disk(id) && !tight.contains(id);
+  });
+  return others.can_open(false, reports.in_service()) ? tight : MachineSet{};
+}
+
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
                                    RoomClaims of_others) {
   std::map<LogId, Round> limits;
   std::vector<Room> rooms = rooms_of(plan, run);
   of_others.resize(rooms.size());
   for (MachineId id = 0; id < rooms.size(); ++id) rooms[id].of_others_bytes = of_others[id].needed_bytes;
-  // Every open run may be given the same room, and the figure is a moment old.
-  const auto shares = static_cast<double>(reports.cluster().open.size() + 1);
+  const double shares = shares_of_room(reports);
   if (plan.options.guest) return guest_limits(plan, run, reports, rooms, shares);
   const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
   const CutShape& shape = run.cuts().shape();

@@ -17,6 +17,11 @@ using RoomClaims = std::vector<RoomClaim>;  // By machine.
 RoomClaims claims_of(const Plan& plan, const RunSteering& run);
 void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
 
+// The disks whose room other runs need, and which a guest therefore treats as full; `before` is the last answer. There
+// are none unless it has enough others to go on with.
+MachineSet disks_to_go_round(const Plan& plan, const RunReports& reports, RoomClaims of_others,
+                             const MachineSet& before);
+
 // By open feed: the round before which its head must stop for now. Also without a retention, which may yet be given.
 // A guest's outputs have one too.
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,

@@ -76,9 +76,13 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
     steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
   }
-  if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
+  add_claims(claims, claims_, -1);
+  tight_disks_ = disks_to_go_round(plan, reports, claims, tight_disks_);
+  if (steering_) {
+    steering_->steer(next, reports.without_room_on(tight_disks_), std::exchange(links_heard_, {}), ties,
+                     schedule_.settled_age());
+  }
   if (has_counts() && plan.has_started()) {
-    add_claims(claims, claims_, -1);
     feed_limits_ = feed_limits(plan, *steering_, reports, std::move(claims));
     limits_by_head_.clear();
     for (const auto& [feed, end] : feed_limits_) limits_by_head_[plan.logs[feed].tail.head()][feed] = end;

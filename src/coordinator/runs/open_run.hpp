@@ -77,6 +77,7 @@ class OpenRun {
   std::map<LogId, Round> feed_limits_;
   std::map<MachineId, std::map<LogId, Round>> limits_by_head_;
   RoomClaims claims_;
+  MachineSet tight_disks_;
 };
 
 using OpenRuns = std::map<RunId, OpenRun>;
