@@ -12,6 +12,7 @@ bool Correction::in_range() const {
 }
 
 void Calibration::apply(const Correction& correction) {
+  ++changes_;
   if ((correction.fields & Correction::kChannels) != 0) {
     bandpass_.resize(channels_);
     const Phasor gain = Phasor{correction.gain, 0} * phasor_of_degrees(correction.phase_deg);

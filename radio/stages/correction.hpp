@@ -38,11 +38,13 @@ class Calibration {
   const Correction& at(Round round);  // Rounds must not go back.
   // By channel, as of that round. Empty until one has been set.
   std::span<const Phasor> bandpass() const { return bandpass_; }
+  std::uint64_t changes() const { return changes_; }  // That this object has applied. It is no part of the state.
   void state(State& state) { state(current_, bandpass_, pending_); }
 
  private:
   std::uint16_t input_;
   std::size_t channels_;
+  std::uint64_t changes_ = 0;
   Correction current_;  // Its `from` is that of the delay.
   std::vector<Phasor> bandpass_;
   std::vector<Correction> pending_;  // By round, then in order of arrival.

@@ -12,7 +12,7 @@ FftPlan::FftPlan(std::size_t points, std::size_t largest_radix) : entries(points
   for (std::size_t length = 1; length < points; length = exits.size()) {
     const std::size_t left = points / length;
     // The first pass has few twiddles, and so registers to spare. Two passes of 4 beat one of 8 and one of 2.
-    const std::size_t radix = left == 16 ? 4 : std::min(left, length == 1 ? 8 : largest_radix);
+    const std::size_t radix = left == 16 ? 4 : std::min(left, length == 1 || left == 8 ? 8 : largest_radix);
     // A gap keeps a butterfly's points out of each other's cache sets.
     const std::size_t stride = (exits.back() + 1) | (length >= 16 ? 1 : 0);
     passes.push_back({radix, length, stride, twiddles.data() + twiddles.size()});

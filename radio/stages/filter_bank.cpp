@@ -61,6 +61,31 @@ void fill_spectra(float (&planes)[2][kSpectraPerRound], double turns) {
   }
 }
 
+constexpr std::size_t kAimsAtOnce = 4;
+
+// One for each of those, in pairs that every processor multiplies together, with the bits of Phasor's product.
+struct Phasors {
+  using Pair = double __attribute__((vector_size(16)));
+  Pair re[kAimsAtOnce / 2] = {};
+  Pair im[kAimsAtOnce / 2] = {};
+
+  Phasor at(std::size_t i) const { return {re[i / 2][i % 2], im[i / 2][i % 2]}; }
+  void set(std::size_t i, Phasor value) { re[i / 2][i % 2] = value.re, im[i / 2][i % 2] = value.im; }
+  Phasors times(const Phasors& other) const {
+    Phasors product;
+    for (std::size_t i = 0; i < kAimsAtOnce / 2; ++i) {
+      product.re[i] = re[i] * other.re[i] - im[i] * other.im[i];
+      product.im[i] = re[i] * other.im[i] + im[i] * other.re[i];
+    }
+    return product;
+  }
+  Phasors times(Phasor one) const {
+    Phasors all;
+    for (std::size_t i = 0; i < kAimsAtOnce; ++i) all.set(i, one);
+    return times(all);
+  }
+};
+
 class FilterBank : public Stage {
  public:
   explicit FilterBank(const Setup& setup)
@@ -74,7 +99,7 @@ class FilterBank : public Stage {
         zoom_(zoom_of(setup)),
         moves_window_(value_or(setup, "moving_window", false)),
         scatter_(setup, zoom_.count),
-        gains_(zoom_.count),
+        gains_(kAimsAtOnce * zoom_.count),
         cells_(cell_rounds_ > 1 ? divide_up(zoom_.count, cell_rounds_) * cell_rounds_ : rounds_at_once() * zoom_.count),
         polyphase_(channels_, setup.get("taps"), setup.get<bool>("real")),
         unwrapped_(polyphase_.span() + kLineParts),
@@ -95,6 +120,7 @@ class FilterBank : public Stage {
   }
 
   void state(State& state) override {
+    aimed_.reset();
     state(ring_);
     calibration_.state(state);
     schedule_.state(state);
@@ -103,6 +129,24 @@ class FilterBank : public Stage {
   }
 
  private:
+  struct Orders {
+    Direction centre;
+    std::uint64_t corrections = 0;
+    bool operator==(const Orders&) const = default;
+  };
+  struct Delay {
+    double whole = 0;  // These two are in samples.
+    double remainder = 0;
+    double seconds_a_second = 0;
+  };
+  // Only a cache, which holds while the orders stand.
+  struct Aims {
+    Orders orders;
+    Vector field;
+    Round first;
+    std::array<Delay, kAimsAtOnce> delays;
+  };
+
   static void flag(std::span<Cell> cells) {
     for (Cell& cell : cells) cell.fill(kFlagged);
   }
@@ -125,10 +169,33 @@ class FilterBank : public Stage {
   std::size_t run_cells(const Step& step, std::size_t first) {
     const std::size_t rounds =
         std::min(step.rounds - first, rounds_at_once() - (step.round + first) % rounds_at_once());
-    for (std::size_t i = 0; i < rounds; ++i)
+    for (std::size_t i = 0; i < rounds; ++i) {
+      list_upcoming(step, first, rounds, i);
       take(step, first + i, std::span(cells_).subspan(i * zoom_.count, zoom_.count));
+    }
     scatter_.deal_rounds(cells_, step, first, rounds);
     return rounds;
+  }
+
+  // A deep link's slots are never in the cache. Each of the rounds that are dealt together fetches its share of their
+  // ports' lines, and the next frame.
+  void list_upcoming(const Step& step, std::size_t first, std::size_t rounds, std::size_t turn) {
+    constexpr std::size_t kLineBytes = 64;
+    std::size_t count = 0;
+    const auto list = [&](const std::byte* bytes, std::size_t size) {
+      const std::size_t lines = std::min(divide_up(size, kLineBytes), lines_.size() - count);
+      for (std::size_t i = 0; i < lines; ++i) lines_[count + i] = bytes + i * kLineBytes;
+      count += lines;
+    };
+    if (first + turn + 1 < step.rounds) list(step.inputs[0].later(first + turn + 1).data, step.inputs[0].size);
+    const std::size_t ports = step.ports.size();
+    if (ports < rounds) {
+      for (const PortFrame& port : step.ports) list(port.later(first + turn).data, port.size);
+    } else {
+      for (std::size_t port = turn * ports / rounds, end = (turn + 1) * ports / rounds; port < end; ++port)
+        list(step.ports[port].later(first).data, rounds * step.ports[port].size);
+    }
+    upcoming_ = std::span(lines_).first(count);
   }
 
   std::size_t run_part(const Step& step, std::size_t first) {
@@ -161,19 +228,18 @@ class FilterBank : public Stage {
     const double seconds = sampled_at(round);
     if (scan.intent == Intent::idle || seconds > observation_.lasts_seconds()) return false;
 
-    if (!field_ || field_->first != scan.centre) field_.emplace(scan.centre, unit_vector(scan.centre));
-    const Vector centre = Earth(observation_, site_, seconds).apparent(field_->second);
-    const double late = correction.delay_s + correction.delay_rate * (seconds - seconds_at(correction.from));
-    const double early = dot(position_, centre) / kLightSpeed - late;
-    const double samples = early * observation_.bandwidth_hz;
-    const double whole = std::floor(samples + 0.5);
-    if (correction.gain == 0 || std::abs(whole) > static_cast<double>(max_delay_)) return false;
+    const Orders orders{scan.centre, calibration_.changes()};
+    if (!aimed_ || aimed_->orders != orders || round - aimed_->first >= kAimsAtOnce * cell_rounds_)
+      aim(round, orders, correction);
+    const std::size_t cell = (round - aimed_->first) / cell_rounds_;
+    const Delay& delay = aimed_->delays[cell];
+    if (correction.gain == 0 || std::abs(delay.whole) > static_cast<double>(max_delay_)) return false;
 
-    set_gains(correction.gain, correction.phase_deg / 360 - early * observation_.frequency_hz, samples - whole);
-    if (moves_window_) polyphase_.shift_window(samples - whole);
-    const auto fringe = fringe_turns(advance_rate(position_, centre) - correction.delay_rate);
-    polyphase_.channelise(read_ring(end, max_delay_ + static_cast<std::int64_t>(whole)), zoom_.first, gains_,
-                          fringe ? &*fringe : nullptr, cells);
+    if (moves_window_) polyphase_.shift_window(delay.remainder);
+    const auto fringe = fringe_turns(delay.seconds_a_second);
+    polyphase_.channelise(read_ring(end, max_delay_ + static_cast<std::int64_t>(delay.whole)), zoom_.first,
+                          std::span(gains_).subspan(cell * zoom_.count, zoom_.count), fringe ? &*fringe : nullptr,
+                          cells, upcoming_);
     flag_masked_channels(cells);
     return true;
   }
@@ -201,12 +267,35 @@ class FilterBank : public Stage {
     return bandpass[std::min(nearest, bandpass.size() - 1)];
   }
 
-  void set_gains(double amplitude, double turns, double samples_early) {
-    const Phasor slope = phasor(-samples_early / static_cast<double>(channels_));
-    Phasor gain = Phasor{amplitude, 0} * phasor(turns - samples_early * first_channel());
-    const bool is_flat = calibration_.bandpass().empty();
-    for (std::size_t channel = 0; channel < gains_.size(); ++channel, gain = gain * slope) {
-      gains_[channel] = narrowed(is_flat ? gain : gain * bandpass_at(channel));
+  // For the cell that ends with round `first`, and the next few. Each channel's gain waits for the last one's, so
+  // several cells' take hardly longer than one's.
+  void aim(Round first, const Orders& orders, const Correction& correction) {
+    const bool is_same_field = aimed_ && aimed_->orders.centre == orders.centre;
+    aimed_ = {orders, is_same_field ? aimed_->field : unit_vector(orders.centre), first};
+    Phasors gains;
+    Phasors slopes;
+    for (std::size_t cell = 0; cell < kAimsAtOnce; ++cell) {
+      const double seconds = std::min(sampled_at(first + cell * cell_rounds_), observation_.lasts_seconds());
+      const Vector centre = Earth(observation_, site_, seconds).apparent(aimed_->field);
+      const double late = correction.delay_s + correction.delay_rate * (seconds - seconds_at(correction.from));
+      const double early = dot(position_, centre) / kLightSpeed - late;
+      const double samples = early * observation_.bandwidth_hz;
+      const double whole = std::floor(samples + 0.5);
+      const double remainder = samples - whole;
+      aimed_->delays[cell] = {whole, remainder, advance_rate(position_, centre) - correction.delay_rate};
+      const double turns = correction.phase_deg / 360 - early * observation_.frequency_hz;
+      gains.set(cell, Phasor{correction.gain, 0} * phasor(turns - remainder * first_channel()));
+      slopes.set(cell, phasor(-remainder / static_cast<double>(channels_)));
+    }
+    calibration_.bandpass().empty() ? set_gains<true>(gains, slopes) : set_gains<false>(gains, slopes);
+  }
+
+  template <bool kFlat>
+  void set_gains(Phasors gains, Phasors slopes) {
+    const std::size_t count = zoom_.count;
+    for (std::size_t channel = 0; channel < count; ++channel, gains = gains.times(slopes)) {
+      const Phasors all = kFlat ? gains : gains.times(bandpass_at(channel));
+      for (std::size_t cell = 0; cell < kAimsAtOnce; ++cell) gains_[cell * count + channel] = narrowed(all.at(cell));
     }
   }
 
@@ -241,11 +330,13 @@ class FilterBank : public Stage {
   const Zoom zoom_;
   const bool moves_window_;
   const Scatter scatter_;
-  std::vector<Complex> gains_;
-  std::vector<Cell> cells_;  // Of the last few rounds, or those that are still leaving.
+  std::vector<Complex> gains_;  // Of each cell that has been aimed.
+  std::vector<Cell> cells_;     // Of the last few rounds, or those that are still leaving.
   Polyphase polyphase_;
   std::vector<Sample> unwrapped_;
-  std::optional<std::pair<Direction, Vector>> field_;
+  std::optional<Aims> aimed_;
+  std::array<const std::byte*, 160> lines_ = {};
+  std::span<const std::byte* const> upcoming_;  // Of those.
 
   Calibration calibration_;
   Schedule schedule_;

@@ -106,11 +106,12 @@ void Polyphase::shift_window(double samples) {
 }
 
 void Polyphase::channelise(std::span<const Sample> samples, std::size_t first, std::span<const Complex> gains,
-                           const FringeTurns* fringe, std::span<Cell> cells) {
+                           const FringeTurns* fringe, std::span<Cell> cells,
+                           std::span<const std::byte* const> upcoming) {
   const bool is_doubtful = kernels_.reaches_limits(samples);  // First, since it brings them into the cache in order.
   kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), plan_.passes, plan_.entries.data(),
-                       plan_.exits.data(), plan_.half_turn.data(), scratch_.data(), first, gains.data(), fringe,
-                       cells});
+                       plan_.exits.data(), plan_.half_turn.data(), scratch_.data(), first, gains.data(), fringe, cells,
+                       upcoming});
   if (!is_doubtful) return;
   if (overloaded(samples)) {
     for (Cell& cell : cells) cell.fill(kSaturated);

@@ -29,7 +29,7 @@ class Polyphase {
   // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
   // It makes a cell for each channel from `first` on. After the samples there are kLineParts more that can be read.
   void channelise(std::span<const Sample> samples, std::size_t first, std::span<const Complex> gains,
-                  const FringeTurns* fringe, std::span<Cell> cells);
+                  const FringeTurns* fringe, std::span<Cell> cells, std::span<const std::byte* const> upcoming = {});
 
  private:
   void spread_flags(std::span<const Sample> samples, std::span<Cell> cells) const;

@@ -39,12 +39,20 @@ inline Floats load_parts(const std::int8_t* from) {
   }
 }
 
-inline void store_spectra(Sample* to, Complexes value) {
-  const Floats sign = _mm256_set1_ps(-0.0F);
-  const Floats larger = _mm256_max_ps(_mm256_andnot_ps(sign, value.re), _mm256_andnot_ps(sign, value.im));
-  const Words both = (rounded(value.re) & 0xFF) | (rounded(value.im) & 0xFF) << 8;
-  const auto words = reinterpret_cast<__m256i>(larger < 127.5F ? both : Words{} + kSaturatedBits);
-  store(to, _mm_packus_epi32(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1)));
+// Two channels fill a vector of 16 bits. What rounds to 128 or more is what the others find to be 127.5 or more.
+constexpr std::size_t kChannelsAtOnce = 2;
+inline void store_spectra(Sample* const (&to)[2], const Complexes (&values)[2]) {
+  const __m256i re = _mm256_packs_epi32(_mm256_cvtps_epi32(values[0].re), _mm256_cvtps_epi32(values[1].re));
+  const __m256i im = _mm256_packs_epi32(_mm256_cvtps_epi32(values[0].im), _mm256_cvtps_epi32(values[1].im));
+  const __m256i excess = (_mm256_abs_epi16(re) | _mm256_abs_epi16(im)) & _mm256_set1_epi16(-128);
+  const __m256i in_turn =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15));
+  const __m256i samples = _mm256_blendv_epi8(_mm256_set1_epi16(static_cast<std::int16_t>(kSaturatedBits)),
+                                             _mm256_shuffle_epi8(_mm256_packs_epi16(re, im), in_turn),
+                                             _mm256_cmpeq_epi16(excess, __m256i{}));
+  const __m256i by_channel = _mm256_permute4x64_epi64(samples, 0xD8);
+  store(to[0], _mm256_castsi256_si128(by_channel));
+  store(to[1], _mm256_extracti128_si256(by_channel, 1));
 }
 
 #include "radio/stages/kernels/filter.inl"

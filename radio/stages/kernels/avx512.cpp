@@ -54,11 +54,13 @@ inline Floats load_parts(const std::int8_t* from) {
   }
 }
 
-inline void store_spectra(Sample* to, Complexes value) {
+constexpr std::size_t kChannelsAtOnce = 1;
+inline void store_spectra(Sample* const (&to)[1], const Complexes (&values)[1]) {
+  const Complexes& value = values[0];
   constexpr int kLargerMagnitude = 0xB;
   const Floats larger = _mm512_range_ps(value.re, value.im, kLargerMagnitude);
   const Words both = (rounded(value.re) & 0xFF) | rounded(value.im) << 8;
-  store(to, _mm512_cvtepi32_epi16(reinterpret_cast<__m512i>(larger < 127.5F ? both : Words{} + kSaturatedBits)));
+  store(to[0], _mm512_cvtepi32_epi16(reinterpret_cast<__m512i>(larger < 127.5F ? both : Words{} + kSaturatedBits)));
 }
 
 #include "radio/stages/kernels/filter.inl"

@@ -4,42 +4,70 @@
 // The arithmetic is that of radix 2, decimation in time, however many of its steps a pass keeps in registers. Only
 // products with 1 and -i are left out, which can change nothing but the sign of a zero.
 
+using Upcoming = std::span<const std::byte* const>;
+
+template <std::size_t kCount>
+[[gnu::always_inline]] inline void fetch_some(Upcoming& lines) {
+  if (lines.size() < kCount) return;
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i != kCount; ++i) __builtin_prefetch(lines[i], 0, 2);
+  lines = lines.subspan(kCount);
+}
+
 // The taps are folded while the lanes are still neighbouring parts of one spectrum, as they lie in memory.
 template <std::size_t kTaps>  // Or 0 for any number.
-void fold_taps(const Channelise& job, std::size_t spectrum) {
+void fold_taps(const Channelise& job, std::size_t spectrum, Upcoming& upcoming) {
   const std::size_t taps = kTaps != 0 ? kTaps : job.taps;
   const std::size_t parts = 2 * job.channels;
   const auto* first = reinterpret_cast<const std::int8_t*>(job.samples) + spectrum * parts;
-  auto* scratch = reinterpret_cast<Floats*>(job.scratch);
+  auto* scratch = reinterpret_cast<Complexes*>(job.scratch);
+  const std::uint32_t* entries = job.entries;
   for (std::size_t part = 0; part < parts; part += kLanes) {
     const WindowLine* lines = job.window + part / kLineParts * taps;
     const auto weight = [&](std::size_t tap) { return load<Floats>(&lines[tap].weights[part % kLineParts]); };
-    Floats rows[kLanes];
     Floats sums[kLanes];
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      rows[lane] = load_parts(first + lane * parts + part);
-      sums[lane] = rows[lane] * weight(0);
-    }
+    if constexpr (kTaps != 0) {  // Spectrum by spectrum, so that only kTaps rows need registers.
+      Floats rows[kLanes + kTaps - 1];
+#pragma GCC unroll 32
+      for (std::size_t row = 0; row < kLanes + kTaps - 1; ++row) {
+        rows[row] = load_parts(first + row * parts + part);
+        if (row + 1 < kTaps) continue;
+        const std::size_t lane = row + 1 - kTaps;
+        sums[lane] = rows[lane] * weight(0);
 #pragma GCC unroll 3
-    for (std::size_t tap = 1; tap < taps; ++tap) {
+        for (std::size_t tap = 1; tap < kTaps; ++tap) sums[lane] += rows[lane + tap] * weight(tap);
+      }
+    } else {
+      Floats rows[kLanes];
 #pragma GCC unroll 16
       for (std::size_t lane = 0; lane < kLanes; ++lane) {
-        rows[lane] = lane + 1 < kLanes ? rows[lane + 1] : load_parts(first + (lane + tap) * parts + part);
-        sums[lane] += rows[lane] * weight(tap);
+        rows[lane] = load_parts(first + lane * parts + part);
+        sums[lane] = rows[lane] * weight(0);
+      }
+#pragma GCC unroll 3
+      for (std::size_t tap = 1; tap < taps; ++tap) {
+#pragma GCC unroll 16
+        for (std::size_t lane = 0; lane < kLanes; ++lane) {
+          rows[lane] = lane + 1 < kLanes ? rows[lane + 1] : load_parts(first + (lane + tap) * parts + part);
+          sums[lane] += rows[lane] * weight(tap);
+        }
       }
     }
+    fetch_some<(kLanes * kLanes + 31) / 32>(upcoming);
     transpose(sums);
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      if (lane < 8 || lane < parts) scratch[2 * job.entries[(part + lane) / 2] + (part + lane) % 2] = sums[lane];
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane + 1 < kLanes; lane += 2) {
+      if (lane >= 8 && lane >= parts) break;
+      Complexes& point = scratch[entries[part / 2 + lane / 2]];
+      point.re = sums[lane];
+      point.im = sums[lane + 1];
     }
   }
 }
 
 // The same sums for one lane, a line at a time, so that they do not wait for each other and the compiler has a loop to
 // vectorise.
-inline void fold_one_spectrum(const Channelise& job, std::size_t spectrum) {
+inline void fold_one_spectrum(const Channelise& job, std::size_t spectrum, Upcoming& /*upcoming*/) {
   const std::size_t parts = 2 * job.channels;
   const auto* first = reinterpret_cast<const std::int8_t*>(job.samples) + spectrum * parts;
   auto* scratch = reinterpret_cast<float*>(job.scratch);
@@ -132,22 +160,34 @@ void store_channels(const Channelise& shared_job, std::size_t spectrum) {
     turn = load_planes(&job.fringe->first[0][spectrum], &job.fringe->first[1][spectrum]);
     step = load_planes(&job.fringe->step[0][spectrum], &job.fringe->step[1][spectrum]);
   }
-  for (std::size_t i = 0; i < job.cells.size(); ++i) {
-    const std::size_t channel = job.first_channel + i;
-    Complexes value = times(kReal ? real_channel(job, channel) : bin(job, channel ^ (job.channels / 2)), job.gains[i]);
-    if constexpr (kTurns) {
-      value = times(value, turn);
-      turn = times(turn, step);
+  // With too few channels left, the last is stored again.
+  const auto store_some = [&](std::size_t first, std::size_t count) __attribute__((always_inline)) {
+    Sample* to[kChannelsAtOnce];
+    Complexes values[kChannelsAtOnce];
+#pragma GCC unroll 2
+    for (std::size_t n = 0; n < kChannelsAtOnce; ++n) {
+      const std::size_t i = first + (n < count ? n : count - 1);
+      const std::size_t channel = job.first_channel + i;
+      to[n] = &job.cells[i][spectrum];
+      values[n] = times(kReal ? real_channel(job, channel) : bin(job, channel ^ (job.channels / 2)), job.gains[i]);
+      if constexpr (kTurns) {
+        values[n] = times(values[n], turn);
+        if (count == kChannelsAtOnce) turn = times(turn, step);
+      }
     }
-    store_spectra(&job.cells[i][spectrum], value);
-  }
+    store_spectra(to, values);
+  };
+  std::size_t first = 0;
+  for (; first + kChannelsAtOnce <= job.cells.size(); first += kChannelsAtOnce) store_some(first, kChannelsAtOnce);
+  if (first < job.cells.size()) store_some(first, 1);
 }
 
 inline void channelise(const Channelise& job) {
   const auto store = job.fringe != nullptr ? (job.real ? store_channels<true, true> : store_channels<false, true>)
                                            : (job.real ? store_channels<true, false> : store_channels<false, false>);
+  Upcoming upcoming = job.upcoming;
   for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; spectrum += kLanes) {
-    (kLanes == 1 ? fold_one_spectrum : job.taps == 4 ? fold_taps<4> : fold_taps<0>)(job, spectrum);
+    (kLanes == 1 ? fold_one_spectrum : job.taps == 4 ? fold_taps<4> : fold_taps<0>)(job, spectrum, upcoming);
     transform(job, job.passes.size() - 1, reinterpret_cast<Complexes*>(job.scratch), 1, 0);
     store(job, spectrum);
   }

@@ -62,6 +62,8 @@ struct Channelise {
   const Complex* gains = nullptr;
   const FringeTurns* fringe = nullptr;  // If there are any.
   std::span<Cell> cells;                // The result, or kSaturated.
+  // Cache lines that the caller will need next. Asked for one by one among the arithmetic, they cost no time.
+  std::span<const std::byte* const> upcoming;
 };
 
 inline constexpr std::size_t kBatchRounds = 8;

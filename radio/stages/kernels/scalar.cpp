@@ -12,11 +12,13 @@ constexpr std::uint32_t kLanes = 1;
 Floats load_parts(const std::int8_t* from) { return Floats{static_cast<float>(*from)}; }
 void transpose(Floats (&/*rows*/)[kLanes]) {}
 
-void store_spectra(Sample* to, Complexes value) {
+constexpr std::size_t kChannelsAtOnce = 1;
+void store_spectra(Sample* const (&to)[1], const Complexes (&values)[1]) {
+  const Complexes& value = values[0];
   const Floats limit = Floats{} + 127.5F;
   const Ints fits = (value.re < limit) & (value.re > -limit) & (value.im < limit) & (value.im > -limit);
   const Words both = (rounded(value.re) & 0xFF) | (rounded(value.im) & 0xFF) << 8;
-  store(to, __builtin_convertvector(fits ? both : Words{} + kSaturatedBits, Samples));
+  store(to[0], __builtin_convertvector(fits ? both : Words{} + kSaturatedBits, Samples));
 }
 
 #include "radio/stages/kernels/filter.inl"
