@@ -41,6 +41,12 @@ void Fetcher::ask_next(bool may_come_back) {
   if (!connection_ || source != source_) turn_to(source, may_come_back);
   request_.to = source.incarnation;
   request_.is_near = source.machine == access_.self;
+  ask(false);
+}
+
+void Fetcher::ask(bool suspects_damage) {
+  asking_ = true;
+  request_.suspects_damage = suspects_damage;
   send(*connection_, request_);
   asked_at_ = access_.loop.now();
   if (!std::exchange(watching_, true)) access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));
@@ -75,8 +81,12 @@ void Fetcher::receive(const Message& message) {
   const auto verify = [format = format(), rounds = request_.rounds, records = message.body] {
     return Frames{rounds.first, format, format.sound_prefix(rounds.first, format.slice(records, 0, rounds.count()))};
   };
-  access_.loop.do_or_share(message.body.size(), verify,
-                           life_.guard([this, answer](const Frames& frames) { take(answer, frames); }));
+  const auto go_on = [this, answer, size = message.body.size()](const Frames& frames) {
+    // The holder must find the damage too, or it would not be mended.
+    if (frames.records.size() < size && connection_ && !request_.suspects_damage) return ask(true);
+    take(answer, frames);
+  };
+  access_.loop.do_or_share(message.body.size(), verify, life_.guard(go_on));
 }
 
 void Fetcher::take(const Fetched& answer, const Frames& frames) {

@@ -36,6 +36,7 @@ class Fetcher {
 
  private:
   void ask_next(bool may_come_back = false);
+  void ask(bool suspects_damage);
   void turn_to(Member source, bool may_come_back);
   void receive(const Message& message);
   void watch();

@@ -101,7 +101,9 @@ struct Fetch {
   bool urgent = false;  // Otherwise old rounds are read with what the holder's live runs leave over.
   Incarnation to = 0;
   bool is_near = false;  // It is on the holder's machine, where asking again costs less than joining batches.
-  TL_FIELDS(run, to, log, epoch, rounds, follow, shard, urgent, is_near)
+  // The reader verifies every record, so the holder need not, until the reader has been sent one that is unsound.
+  bool suspects_damage = false;
+  TL_FIELDS(run, to, log, epoch, rounds, follow, shard, urgent, is_near, suspects_damage)
 };
 
 // Holder to reader. The body is records from the first round asked for; perhaps none.

@@ -51,17 +51,20 @@ void Replica::doubt(Rounds rounds, const Task& then) {
 // The rounds must all be in one file.
 void Replica::read_file(Rounds rounds, Source source, std::function<void(const Checked&)> done) {
   const FileSpan span = files_.locate(files_.file_from(rounds.first), rounds);
-  auto check = life_.guard([this, first = rounds.first, done = std::move(done)](const Buffer& records) {
-    const auto work = [format = format_, first, records] {
-      Checked read{records, format.count(format.sound_prefix(first, records))};
-      for (Round i = 0; i < read.sound; ++i)
-        read.commit_mark = std::max(read.commit_mark, format.commit_mark(first, records, i));
-      return read;
-    };
-    loop_.do_or_share(records.size(), work, life_.guard(done));
-  });
+  auto check = life_.guard(
+      [this, first = rounds.first, done = std::move(done)](const Buffer& records) { verify(first, records, done); });
   if (source == Source::medium) return disk_.read_afresh(span.path, span.offset, span.size, std::move(check));
   disk_.read(span.path, span.offset, span.size, std::move(check));
+}
+
+void Replica::verify(Round first, const Buffer& records, std::function<void(const Checked&)> done) {
+  const auto work = [format = format_, first, records] {
+    Checked read{records, format.count(format.sound_prefix(first, records))};
+    for (Round i = 0; i < read.sound; ++i)
+      read.commit_mark = std::max(read.commit_mark, format.commit_mark(first, records, i));
+    return read;
+  };
+  loop_.do_or_share(records.size(), work, life_.guard(std::move(done)));
 }
 
 // Forgets the rounds whose records are unsound or absent, and returns the records before the first of them.
@@ -112,25 +115,40 @@ void Replica::read(Rounds wanted, std::function<void(Buffer)> done) {
   read_sound(readable(wanted), Source::cache_or_medium, std::move(done));
 }
 
+void Replica::read_unverified(Rounds wanted, std::function<void(Buffer)> done) {
+  const Rounds rounds = readable(wanted);
+  if (rounds.empty() || !loaded()) return read(wanted, std::move(done));
+  const FileSpan span = files_.locate(files_.file_from(rounds.first), rounds);
+  const auto pass_on = [this, rounds, done = std::move(done)](const Buffer& records) {
+    if (format_.count(records) == rounds.count()) return done(records);
+    verify(rounds.first, records, [this, rounds, done](const Checked& read) { done(note_damage(rounds, read)); });
+  };
+  disk_.read(span.path, span.offset, span.size, life_.guard(pass_on));
+}
+
 void Replica::scrub(Rounds rounds, Task done) {
   read_sound(readable(rounds), Source::medium, [done = std::move(done)](const Buffer&) { done(); });
 }
 
 void Replica::read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done) {
   if (rounds.empty() || !loaded()) return loop_.post(life_.guard([done = std::move(done)] { done({}); }));
-  read_file(rounds, source, [this, rounds, done = std::move(done)](const Checked& read) {
-    const Buffer& records = read.records;
-    const Buffer sound = inspect(rounds, read);
-    const Round reached = rounds.first + format_.count(sound);
-    const Rounds file = files_.file_from(reached);  // Another, if that one has been trimmed meanwhile.
-    if (reached < rounds.end && file.contains(reached)) {
-      spdlog::warn("{} is damaged at round {}", files_.path(file), reached);
-      if (is_blank(format_.slice(records, reached - rounds.first, 1))) distrust(file, {rounds.first, reached});
-      // Damage comes in stretches, and each find may cost a rewind. A read that failed says nothing of the next.
-      if (format_.count(records) == rounds.count()) scrub({durable_.next(rounds.end), kForever}, [] {});
-    }
-    done(sound);
-  });
+  read_file(rounds, source,
+            [this, rounds, done = std::move(done)](const Checked& read) { done(note_damage(rounds, read)); });
+}
+
+// Returns the records before the first that is unsound.
+Buffer Replica::note_damage(Rounds rounds, const Checked& read) {
+  const Buffer& records = read.records;
+  Buffer sound = inspect(rounds, read);
+  const Round reached = rounds.first + format_.count(sound);
+  const Rounds file = files_.file_from(reached);  // Another, if that one has been trimmed meanwhile.
+  if (reached < rounds.end && file.contains(reached)) {
+    spdlog::warn("{} is damaged at round {}", files_.path(file), reached);
+    if (is_blank(format_.slice(records, reached - rounds.first, 1))) distrust(file, {rounds.first, reached});
+    // Damage comes in stretches, and each find may cost a rewind. A read that failed says nothing of the next.
+    if (format_.count(records) == rounds.count()) scrub({durable_.next(rounds.end), kForever}, [] {});
+  }
+  return sound;
 }
 
 // A synced record that has vanished shows that the file was deleted or cut short, which seldom takes only the rounds

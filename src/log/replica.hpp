@@ -49,6 +49,8 @@ class Replica {
   Rounds readable(Rounds wanted) const;
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
   void read(Rounds wanted, std::function<void(Buffer)> done);
+  // The same for somebody who will verify them, so they may be unsound. It notices only a read that fails.
+  void read_unverified(Rounds wanted, std::function<void(Buffer)> done);
   // Looks for damage in readable() rounds, on the medium itself.
   void scrub(Rounds rounds, Task done);
   // At most so many, from the one that has that round on.
@@ -79,6 +81,8 @@ class Replica {
 
   void doubt(Rounds rounds, const Task& then);
   void read_file(Rounds rounds, Source source, std::function<void(const Checked&)> done);
+  void verify(Round first, const Buffer& records, std::function<void(const Checked&)> done);
+  Buffer note_damage(Rounds rounds, const Checked& read);
   void read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done);
   Buffer inspect(Rounds rounds, const Checked& read);
   void distrust(Rounds file, Rounds sound);

@@ -196,9 +196,10 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait, bo
   }
   // A repairer gets what is on the disk, so that damage to one copy has the others looked at. If those are damaged
   // too, memory may have the last copy.
-  replica->read(rounds, session.request.guard([&session, answer, recent](const Buffer& records) {
+  const auto reply = session.request.guard([&session, answer, recent](const Buffer& records) {
     session.reply(answer, records.empty() ? recent : Buffers{records});
-  }));
+  });
+  request.suspects_damage ? replica->read(rounds, reply) : replica->read_unverified(rounds, reply);
 }
 
 std::vector<FileInfo> LogService::files() {

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "core/run_router.hpp"
+#include "log/file_name.hpp"
 #include "log/range_reader.hpp"
 #include "log/writer.hpp"
 #include "world/world.hpp"
@@ -170,6 +171,19 @@ TEST_F(LongLog, IsReadAheadAndInOrderThoughAHolderFails) {
   EXPECT_LT(world.now() - began, 1ms);
   agents[1]->computer().cut_power();
   while (next < kRounds) ASSERT_TRUE(read_on());
+}
+
+// Nothing here scrubs.
+TEST_F(LongLog, IsMendedWhereAReaderHasMetDamage) {
+  const std::string path = LogFileName{0, 0, 0}.path(latest.run);
+  Drive& drive = agents[1]->computer().drive();  // It is asked first.
+  const std::string sound(drive.durable(path).value());
+  drive.flip_bit(path, 8000);
+  world.run_for(5s);
+  ASSERT_FALSE(drive.durable(path) == sound);
+  while (next < kRounds) ASSERT_TRUE(read_on());
+  world.run_for(5s);
+  EXPECT_TRUE(drive.durable(path) == sound);
 }
 
 TEST_F(LongLog, IsReadUpToALostRoundAndOnOnceThatIsBack) {
