@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <list>
 
 #include "cli/common/any_cluster.hpp"
 #include "cli/common/handover.hpp"
@@ -32,6 +33,24 @@ Status status_of(ClientSession& session, RunId run) {
     if (status.phase == Phase::normal) return status;
     if (!std::exchange(told, true)) fmt::print(stderr, "{}\n", kNeedsRecovery);
   }
+}
+
+// Orders that arrive together share their writes to etcd and the disks. This gives the run of each that was carried out
+// promptly, and 0 for the rest, which are to be asked again in the ordinary way. The session must have given an order
+// already, since that is when it makes sure of its cluster.
+std::vector<RunId> try_together(ClientSession& session, std::span<const Request> orders) {
+  std::vector<RunId> runs(orders.size());
+  std::size_t answers = 0;
+  std::list<ControlCall> calls;
+  for (const Request& order : orders) {
+    calls.emplace_back(session.view(), order, [&, i = calls.size()](const Answer& answer) {
+      ++answers;
+      if (answer.refusal.empty() && answer.failure.empty())
+        runs[i] = orders[i].run != 0 ? orders[i].run : answer.status.run;
+    });
+  }
+  session.run_until([&] { return answers == orders.size(); }, kReportPatience);
+  return runs;
 }
 
 struct HostIsGone : BadInput {
@@ -135,9 +154,17 @@ class Rerunner {
       for (RunOptions& piece : pieces) piece.rerun->other_code = other_built_ins_;
       try {
         const Graph graph = graph_from(pieces[0].rerun->cut());
-        for (const RunOptions& options : pieces)
-          requests.push_back(session_.prepare(graph, name_of(requests.size()), options, kPatience));
-        for (Request& request : requests) request.run = session_.submit(graph, request, kPatience).run;
+        requests.assign(pieces.size(), session_.prepare(graph, name_of(0), pieces[0], kPatience));
+        for (std::size_t i = 1; i < pieces.size(); ++i) {
+          requests[i].submission = session_.loop().random() | 1;
+          requests[i].name = name_of(i);
+          requests[i].options = pieces[i];
+        }
+        requests[0].run = session_.submit(graph, requests[0], kPatience).run;
+        const std::span others = std::span(requests).subspan(1);
+        const std::vector<RunId> runs = try_together(session_, others);
+        for (std::size_t i = 0; i < others.size(); ++i)
+          others[i].run = runs[i] != 0 ? runs[i] : session_.submit(graph, others[i], kPatience).run;
       } catch (const BadInput&) {
         if (tries == 1 || (!requests.empty() && requests[0].run != 0)) throw;
         requests.clear();
@@ -252,9 +279,15 @@ class Audit {
   }
 
   void withdraw() {
-    for (const Request& request : requests_) {
+    std::vector<Request> orders;
+    orders.reserve(requests_.size());
+    for (const Request& request : requests_)
+      orders.push_back({.verb = Verb::remove, .run = request.run != 0 ? request.run : request.submission});
+    const bool several_began = orders.size() > 1 && requests_[1].run != 0;
+    const auto removed = several_began ? try_together(session_, orders) : std::vector<RunId>(orders.size());
+    for (std::size_t i = 0; i < orders.size(); ++i) {
       try {
-        session_.ask({.verb = Verb::remove, .run = request.run != 0 ? request.run : request.submission});
+        if (removed[i] == 0) session_.ask(orders[i]);
       } catch (const BadInput&) {  // It was never submitted.
       }
     }
