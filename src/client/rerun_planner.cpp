@@ -12,12 +12,17 @@ namespace {
 
 constexpr std::uint32_t kMostAtOnce = 8;
 constexpr Round kLeastStretches = 3;  // In a piece, or starting its processes would take longer than its rounds.
+constexpr double kLeastShare = 0.75;  // Of the mean. Keeping to its own machines saves a piece about a quarter.
 
 std::string meaning_but_for_code(Graph graph) {
   graph.plugins.clear();
   graph.rate = 0;
   for (NodeSpec& node : graph.nodes) node.machine.clear();
   return meaning_of(std::move(graph));
+}
+
+bool works(const MachineStatus& each) {
+  return each.machine.up && each.machine.cores > 0 && each.standing == Standing::in_service;
 }
 
 // How many copies of the graph the machines have cores for, when each goes at the pace of its slowest node.
@@ -28,13 +33,36 @@ std::uint32_t room_for(const Graph& graph, const Status& status) {
   std::set<std::uint64_t> core_sets;
   for (const MachineStatus& each : status.machines) {
     const Machine& machine = each.machine;
-    const bool works = machine.up && each.standing == Standing::in_service;
-    if (works && (machine.core_set == 0 || core_sets.insert(machine.core_set).second)) cores += machine.cores;
+    if (works(each) && (machine.core_set == 0 || core_sets.insert(machine.core_set).second)) cores += machine.cores;
   }
   double all_ns = 0;
   double most_ns = 0;
   for (const Load& load : loads_apart(graph)) all_ns += load.work_ns, most_ns = std::max(most_ns, load.work_ns);
   return static_cast<std::uint32_t>(std::clamp<double>(std::ceil(cores * most_ns / all_ns), 1, kMostAtOnce));
+}
+
+// Pieces that keep to machines of their own have far fewer links between machines. But all have the same work, and the
+// audit lasts as long as the one with the fewest cores, so the shares must be nearly even.
+void share_out_machines(std::vector<RunOptions>& pieces, const Graph& graph, const Status& status) {
+  std::vector<MachineId> workers;
+  for (MachineId id = 0; id < status.machines.size(); ++id) {
+    if (works(status.machines[id])) workers.push_back(id);
+  }
+  if (pieces.size() < 2 || workers.empty()) return;
+  std::vector<double> cores(pieces.size());
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    Rerun& rerun = *pieces[i].rerun;
+    const std::size_t first = i * workers.size() / pieces.size();
+    rerun.seat = workers[first];
+    for (std::size_t each = first; each < (i + 1) * workers.size() / pieces.size(); ++each) {
+      rerun.seats = workers[each] + 1 - rerun.seat;
+      cores[i] += status.machines[workers[each]].machine.cores;
+    }
+  }
+  const double mean = std::reduce(cores.begin(), cores.end()) / static_cast<double>(cores.size());
+  const auto names_machine = [](const NodeSpec& node) { return !node.machine.empty(); };
+  if (std::ranges::min(cores) >= kLeastShare * mean && std::ranges::none_of(graph.nodes, names_machine)) return;
+  for (RunOptions& piece : pieces) piece.rerun->seats = 0;
 }
 
 class Planner {
@@ -111,7 +139,7 @@ class Planner {
     const bool is_unsettled = fits_ && span.first < (run.rerun   ? run.rerun->span.first
                                                      : run.guest ? run.guest->from
                                                                  : 0);
-    if (!cut || is_unsettled || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
+    if (!cut || is_unsettled || !has_input_for({*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
       throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
                                  earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
@@ -119,14 +147,15 @@ class Planner {
     Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, asked_, cuts, !fits_ || cut == kept_.blank};
     if (lender_.options.guest) rerun.host = lender_.options.guest->host;
     // An audit goes on to the end of the stretch, if that is kept, to see that it arrives at the checkpoint there.
-    const Round most =
-        std::min({source_.progress(), kept_until(lender_, true, *cut), kept_until(source_, false, span.first)});
-    std::vector<Round> stops = feed_ends_;
+    const Round most = std::min({source_.progress(), std::max(span.end, kept_until(lender_, true, *cut)),
+                                 kept_until(source_, false, span.first)});
+    std::vector<Round> stops = feed_ends_from(*cut);
     for (NodeId node = 0; node < stops.size(); ++node) {
       const Round wanted = std::min(kept_.after(span.end) + shape_.offset[node], most);
       stops[node] = std::min(stops[node], audit_ ? wanted : span.end);
     }
     rerun.ends = resting_rounds(graph_, stops);
+    rerun.input_end = kept_until(lender_, true, *cut);
     rerun.held = audit_ ? kept_.held(*cut, span.end) : Rounds{*cut, span.end};
     return {
         .rounds = span.end, .clock = {.pacing = Pacing::greedy}, .stride = fits_ ? kept_.stride : 0, .rerun = rerun};
@@ -171,7 +200,7 @@ class Planner {
     const std::optional<Guest>& guest = source_.options.guest;
     const Rounds used =
         rerun ? Rounds{rerun->cut(), rerun->span.end} : Rounds{guest ? guest->cut() : 0, source_.progress()};
-    return (rerun || guest) && keeps(lender_, true, used) ? used.first : trimmed(lender_, true);
+    return (rerun || guest) && has_input_for(used) ? used.first : trimmed(lender_, true);
   }
 
   Round earliest() const {
@@ -184,9 +213,25 @@ class Planner {
                     outputs_matter ? trimmed(source_, false) : source_.options.guest.value_or(Guest{}).from);
   }
 
+  // By node. From within a pin, the input ends where that does.
+  std::vector<Round> feed_ends_from(Round cut) const {
+    std::vector<Round> ends = feed_ends_;
+    const Round kept_end = kept_until(lender_, true, cut);
+    for (const LogSpec& feed : graph_.feeds) ends[feed.node] = std::min(ends[feed.node], kept_end);
+    return ends;
+  }
+
+  // Whether trimming has left what takes every output from the cut at their start to their end.
+  bool has_input_for(Rounds rounds) const {
+    if (keeps(lender_, true, rounds)) return true;
+    return kept_until(lender_, true, rounds.first) > rounds.first &&
+           computable(feed_ends_from(rounds.first)) >= rounds.end;
+  }
+
   // How far every output can get on the input that there is.
-  Round computable() const {
-    const std::vector<Round> ends = resting_rounds(graph_, feed_ends_);
+  Round computable() const { return computable(feed_ends_); }
+  Round computable(const std::vector<Round>& feed_ends) const {
+    const std::vector<Round> ends = resting_rounds(graph_, feed_ends);
     Round least = kForever;
     for (const LogSpec& output : graph_.outputs) least = std::min(least, ends[output.node]);
     return least;
@@ -273,10 +318,8 @@ std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph
                                          ? planner.divide(span, wish.at_once, 1)
                                          : planner.divide(span, room_for(graph, original.status), kLeastStretches);
   std::vector<RunOptions> runs;
-  for (const Rounds piece : pieces) {
-    const std::size_t seat = runs.size() * original.status.machines.size() / pieces.size();
-    runs.emplace_back(planner.options(piece)).rerun->seat = seat;
-  }
+  for (const Rounds piece : pieces) runs.push_back(planner.options(piece));
+  share_out_machines(runs, graph, original.status);
   return runs;
 }
 

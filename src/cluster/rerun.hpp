@@ -41,7 +41,10 @@ struct Rerun {
   std::uint32_t seat = 0;   // How many machines along its nodes are placed, to be clear of others that run beside it.
   bool other_code = false;  // It was asked to use other built-in stages, which are no part of a graph's meaning.
   RunId host = 0;           // Of `feeds`, if that is a guest.
-  TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code, host)
+  std::uint32_t seats = 0;  // How many machines from `seat` on it is first placed on, or 0 for all.
+  Round input_end = kForever;  // It reads no feed from there on. Outputs go further, by what the links hold.
+  TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code, host, seats,
+            input_end)
   bool operator==(const Rerun&) const = default;
   Round cut() const { return last_of(cuts); }
   void check() const {

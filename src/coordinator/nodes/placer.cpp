@@ -11,6 +11,10 @@ constexpr std::size_t kFewLinks = 8192;
 std::vector<MachineId> answer(const Graph& graph, const Placer::Question& question, std::vector<Candidate> machines) {
   const std::size_t seat = question.seat % machines.size();
   std::rotate(machines.begin(), machines.begin() + static_cast<std::ptrdiff_t>(seat), machines.end());
+  const std::size_t seats = std::min(question.seats, machines.size());
+  if (std::ranges::any_of(std::span(machines).first(seats), &Candidate::usable)) {
+    for (Candidate& other : std::span(machines).subspan(seats)) other.usable = false;
+  }
   std::vector<MachineId> placement = place(graph, machines, question.keep);
   for (MachineId& machine : placement) machine = (machine + seat) % machines.size();
   return placement;

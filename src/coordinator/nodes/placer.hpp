@@ -13,6 +13,7 @@ class Placer {
     std::uint64_t occasion = 0;   // An answer is given again for as long as this stays the same.
     std::vector<MachineId> keep;  // As for place().
     std::size_t seat = 0;         // Without `keep`: as though the machines were listed from this one on.
+    std::size_t seats = 0;        // And as though the list ended after so many, unless none of those is usable.
     bool operator==(const Question&) const = default;
   };
 

@@ -40,12 +40,12 @@ std::string other_history(const Plan& borrower, const Plan& feeds) {
 std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host) {
   if (std::string reason = other_history(source, feeds); !reason.empty()) return reason;
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
+  const Rounds input{rerun.cut(), std::min(end, rerun.input_end)};
   if (host != nullptr && feeds.options.guest) {
     if (std::string reason = why_host_is_lost(feeds, *host); !reason.empty()) return reason;
-    if (std::string reason = obstacle(*host, true, {rerun.cut(), end}, feeds.options.guest); !reason.empty())
-      return reason;
+    if (std::string reason = obstacle(*host, true, input, feeds.options.guest); !reason.empty()) return reason;
   }
-  const std::string reason = obstacle(feeds, true, {rerun.cut(), end});
+  const std::string reason = obstacle(feeds, true, input);
   return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}) : reason;
 }
 

@@ -269,8 +269,8 @@ Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogI
 }
 
 void RunSteering::start(Plan& plan, const RunReports& reports) {
-  const auto placement =
-      restarts_.choose_homes({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, plan, reports);
+  const Rerun rerun = plan.options.rerun.value_or(Rerun{});
+  const auto placement = restarts_.choose_homes({.seat = rerun.seat, .seats = rerun.seats}, plan, reports);
   if (!placement) return;
   plan.placement = plan.home = *placement;
   plan.stride = std::min(plan.options.stride, kLongestStride);

@@ -87,6 +87,22 @@ class Reruns(Nights):
         self.call("replay", "--name", "burst", "--from", 1300, "--to", 1700)
         self.assertRegex("\n".join(self.audit(run="burst")), "^identical\nrounds 1300 up to 1700 ")
 
+    def test_a_pin_is_replayed_through_links_that_delay_its_output_beyond_it(self):
+        deep = self.root / "deep.toml"
+        deep.write_text(GRAPH.replace('"sum" }]\noutput', '"sum", delay = 1000, bound = 1100 }]\noutput'))
+        span = "--from", 2300, "--to", 2700, "--graph", deep
+        self.call("submit", self.graph, "--name", "night", "--retain", 5000, "--checkpoint-every", 400)
+        self.call("pin", "--from", 1300, "--to", 1700)
+        self.feed(0, 3000)
+        self.call("replay", "--name", "before", *span)
+        self.feed_until_trimmed(12000, 4000)
+        self.call("replay", "--name", "after", *span)
+        before, after = (self.call("read", "--run", run, "out", "--from", 2300) for run in ("before", "after"))
+        self.assertTrue(len(after) == 400 * FRAME and after == before)
+        for run in ("before", "after"):
+            self.assertRegex("\n".join(self.audit(run=run)), "^identical\nrounds 2300 up to 2700 ")
+        self.assert_refused(self.attempt("replay", "--name", "beyond", "--from", 2300, "--to", 3500, "--graph", deep), "within a pin")
+
     def test_the_same_command_resumes_a_replay_of_a_run_that_has_moved_on(self):
         self.call("submit", self.graph, "--name", "night", "--rate", "max")
         for first, end in ((0, 500), (500, 1000)):
