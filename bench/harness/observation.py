@@ -12,10 +12,10 @@ from .settings import SEED, TIDELOCK
 class Reader(threading.Thread):
     """Follows an output. `arrivals` is a timeline."""
 
-    def __init__(self, clients, graph, output, rounds):
+    def __init__(self, clients, graph, output, rounds, *options):
         super().__init__(daemon=True)
         self.graph, self.output, self.rounds = graph, output, rounds
-        self.process = clients.spawn("read", output, "--follow", "--to", rounds, stdout=subprocess.PIPE, bufsize=0)
+        self.process = clients.spawn("read", output, "--follow", "--to", rounds, *options, stdout=subprocess.PIPE, bufsize=0)
         self.digest, self.arrivals = hashlib.sha256(), []
         self.start()
 

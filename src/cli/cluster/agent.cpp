@@ -17,6 +17,7 @@
 #include "linux/host/linux_host.hpp"
 #include "linux/network/listener.hpp"
 #include "linux/os/cores.hpp"
+#include "linux/os/freed_memory.hpp"
 #include "linux/os/host_id.hpp"
 #include "linux/os/limits.hpp"
 
@@ -119,6 +120,7 @@ int serve(const Options& options) {
   loop.after(3s, [&] {
     if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
   });
+  const Ticker giving_back(door_loop, kGiveBackPeriod, give_back_freed_memory);
   const LoopThread door("listener", door_loop);
   loop.run();
   return 0;

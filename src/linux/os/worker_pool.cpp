@@ -1,5 +1,7 @@
 #include "linux/os/worker_pool.hpp"
 
+#include "linux/os/freed_memory.hpp"
+
 namespace tidelock {
 
 WorkerPool::~WorkerPool() {
@@ -35,6 +37,7 @@ Duration WorkerPool::longest_at_work() {
 }
 
 void WorkerPool::serve() {
+  auto gave_back_at = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return closing_ || !jobs_.empty(); });
@@ -48,6 +51,10 @@ void WorkerPool::serve() {
     busy_.erase(began);  // Before the callback can submit more, or that would start a thread for nothing.
     lock.unlock();
     loop_.post([job = std::move(job)] { job.done(); });
+    if (const auto now = std::chrono::steady_clock::now(); now - gave_back_at > kGiveBackPeriod) {
+      gave_back_at = now;
+      give_back_end_of_heap();
+    }
     lock.lock();
   }
 }
