@@ -2,7 +2,7 @@
 
 One file for each decision that shaped Tidelock: the problem, the options, what was measured, what failed, and the choice.
 The figures are from the day of the decision, often on a busy host; [docs/performance.md](../docs/performance.md) has the
-present ones. Begin with the first four.
+present ones. Begin with the first four. Older entries use [other names](old-names.md) for some parts.
 
 **Recovery**
 
@@ -48,6 +48,7 @@ present ones. Begin with the first four.
 - [When clocks coast, and what each pacing costs](clocks/when-clocks-coast.md)
 - [Ticks that were too long for 20,000 rounds/s](clocks/shorter-ticks.md)
 - [The clocks follow the antennas](clocks/following-the-feeds.md)
+- [Elastic against greedy pacing, behind shallow links](clocks/against-greedy.md)
 
 **Moving and saving frames**
 
@@ -134,6 +135,7 @@ present ones. Begin with the first four.
 - [Fuzzing the protocols](testing/fuzzing-the-protocols.md)
 - [The build and its checks](testing/build-and-checks.md)
 - [Checking a campaign's bytes](testing/checking-a-campaign.md)
+- [An hour of faults](testing/an-hour-of-faults.md)
 - [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md)
 
 ## Bugs

@@ -106,3 +106,11 @@ settings have not been run on a quiet one. If it is missed there too, the margin
 
 Where links cannot be centred, the clocks stall or coast, and keep at least 0.92 of greedy's rate. The 100 inputs coast
 because their machine is crowded.
+
+## The laws side by side
+
+The simulator drew these at d872710, before the others were retired. Greedy pacing and bittide's proportional law pile the frames up before the slowest node. After a step, a PI law is still sloshing when the next comes.
+
+![Drift](laws-drift.png)
+
+![A step in speed](laws-step.png)

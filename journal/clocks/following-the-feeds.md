@@ -23,7 +23,7 @@ not a limit: a node that is ahead of it goes on at a quarter of the rate. A feed
 
 The rings between a node and its log are now as deep as its links, since a node has only the slack of its shortest ring.
 
-[docs/clocks.md](../../docs/clocks.md#on-real-machines) has the results. The first run of the correlator stalled on 0.0% of its ticks, and no constant was tuned after it.
+[against-greedy.md](against-greedy.md#on-real-machines) has the results. The first run of the correlator stalled on 0.0% of its ticks, and no constant was tuned after it.
 
 ## What was in the way
 

@@ -32,7 +32,7 @@ cores were idle. It is gone. Cheap nodes now steer whenever a schedule holds the
 
 Real processes had seemed to take up to 2.5 s to settle. That test squeezed three nodes onto one core, which changed the rate by less than
 the host's own wandering, so it measured the wandering. `bench/clocks/real.py step` now has a stage that goes from 50 to 100 µs a round and back.
-[docs/clocks.md](../../docs/clocks.md#real-processes-on-one-host) has the figures.
+[against-greedy.md](against-greedy.md#real-processes-on-one-host) has the figures.
 
 `squeeze` is the harder case: a busy loop takes the node's core for several milliseconds at a time, which is longer than bound 64 lasts. No clock can centre that. The capacity estimate
 takes each such loss for an outlier, so the floor stays too high, and links are full before the node and empty after it. We thought of letting a lasting backlog pull a claim *below* the measured capacity.

@@ -169,7 +169,7 @@ The disk's peaks follow etcd's outages, during which nothing is trimmed.
 
 ## Clocks
 
-[clocks.md](../../docs/clocks.md) explains the pacings, and has newer figures: at 20,000 rounds/s, for settling, and from real machines. These are from
+[clocks.md](../../docs/clocks.md) explains the pacings, and [against-greedy.md](../clocks/against-greedy.md) has newer figures: at 20,000 rounds/s, for settling, and from real machines. These are from
 before the clocks [followed the feeds](../clocks/following-the-feeds.md).
 
     bench/clocks/real.py drift --rate 10000     # three pairs
