@@ -78,7 +78,7 @@ bool Stragglers::hold_logs_up(const ClusterMap& map, const Roll& roll) const {
   const auto would_open = [&](bool is_feed) {
     return all.can_open(is_feed, map.in_service()) && !left.can_open(is_feed, map.in_service());
   };
-  return (least_to_leave(map) > 2 && would_open(true)) || (racks.can_lose_one() && would_open(false));
+  return (least_to_leave(map) > 2 && would_open(true)) || would_open(false);
 }
 
 bool Stragglers::are_needed(const ClusterMap& map, const Roll& roll) {
@@ -92,6 +92,10 @@ bool Stragglers::are_needed(const ClusterMap& map, const Roll& roll) {
   const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
   const auto full =
       std::ranges::count_if(roll, [](const Report* report) { return report != nullptr && report->disk_full; });
+  // With nothing to hold back, they would only keep a small cluster short of copies.
+  const auto is_busy = [](const auto& run) { return run.second.under_way() || run.second.computes(); };
+  const auto leaves_few = [](const Count& all) { return all.aside > 0 && all.workers - all.aside < Code::kWidest; };
+  if (std::ranges::none_of(map.runs, is_busy) && leaves_few(count(map, roll))) return true;
   return hold_logs_up(map, roll) || now - unstuck_at_ > kLongestFailover || now - fed_at_ > kLongestBusySpell ||
          (full > 0 && std::ranges::count_if(roll, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
 }
