@@ -10,5 +10,6 @@ One of the cluster's own machines that started first on the empty etcd has its r
 **Test.** `tests/system/recovery/lone_strangers_disk_stays_out_of_a_recovery.py`.
 
 **Cost.** A blank machine that took a run while alone on an emptied etcd is refused if that etcd is lost as well, as it is by a backup. It has no rounds.
+The simulator met that, and a recovery now takes such a disk if the others' plans name it (`AMemberThatHadSavedNoPlanIsNoStrangerForHavingRunAlone`).
 
 **Found by** an independent tester of the log, who attacked the fix of 170.

@@ -55,6 +55,8 @@ Plan Plan::tombstone(std::uint64_t order) const {
       if (!logs[log].is_feed && !end.is_provisional)  // It has no bits if every member was heard.
         std::tie(end.heard, end.heard_end) = std::pair(end.heard != 0 ? end.heard : ~0U, end.round);
       if (end.heard == 0) continue;
+      // Disks say nothing of what they have trimmed, but the deletion knew of that too.
+      if (!logs[log].is_feed) end.heard_end = std::max(end.heard_end, logs[log].trimmed);
       end.is_followed = logs[log].is_feed && logs[log].tail.first > end.round;
       std::map<Epoch, EpochEnd>& kept = rest.erased.ends[log];
       kept[epoch] = end;

@@ -56,6 +56,7 @@ Outcome refused_if(std::string refusal) {
   return {refusal.empty() ? Result::pending : Result::refused, std::move(refusal)};
 }
 
+const Outcome kAlone{Result::failed, "it has been done, but only one machine knows of that; start another"};
 const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidelock recover` rebuilds them"};
 
 }  // namespace
@@ -295,8 +296,9 @@ Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {
 Outcome RequestHandler::await_disks(const Plan& plan, const ClusterMap& map) {
   if (!carried_out_) carried_out_ = {plan.version.sequence, loop_.now()};
   const RunReports::Saves saves = RunReports(state_.detector, map, plan.run).saves(carried_out_->first);
-  if (saves.done > 0 || saves.awaited > 0 || loop_.now() - carried_out_->second < kRoomPatience)
-    return done_if(saves.enough());
+  const Duration waited = loop_.now() - carried_out_->second;
+  if (map.machines.size() < 2) return waited < kForkPatience ? Outcome{} : kAlone;  // A recovery may do without it.
+  if (saves.done > 0 || saves.awaited > 0 || waited < kRoomPatience) return done_if(saves.enough());
   return {Result::failed, "it has been done, but no disk has room to record that"};
 }
 

@@ -84,7 +84,8 @@ void PlanFiles::follow_map() {
     for (const auto& [file, version] : open_[run].versions) {
       // A power cut may bring back a file that a later one has replaced.
       const Plan& newest = *open_[run].versions.rbegin()->second;
-      const bool is_replaced = &newest != &*version && newest.seen.includes(version->stamp());
+      const Versions& seen = newest.state == RunState::deleted ? newest.erased : newest.seen;
+      const bool is_replaced = &newest != &*version && seen.includes(version->stamp());
       const Plan* covering = is_replaced ? &plan : plan_covering(*version);
       if (covering != nullptr && covering != &plan) forked_.insert(file);
       // The fork need not stay open until a recovery has ended, since no file is moved before that.

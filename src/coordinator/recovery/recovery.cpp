@@ -62,7 +62,19 @@ void establish(Proposal& next) {
 // been heard first. One machine alone has no rounds to lose.
 bool ran_alone(const PlanFileName& unknown, const Report* report, const ClusterRecord& cluster) {
   return cluster.is_established && unknown.cluster == 0 && !unknown.deleted && report != nullptr &&
-         report->cluster == 0;
+         report->cluster == 0 &&
+         (!cluster.owners.contains(report->machine.disk) || cluster.is_foreign(report->machine.disk));
+}
+
+// A member that had yet to save a plan has no id either, but the others' plans name its disk.
+void claim_blank_members(const ClusterRecord& then, const FailureDetector& detector, ClusterRecord& cluster) {
+  if (!then.is_established || then.id != cluster.id) return;
+  for (MachineId id = 0; id < detector.listed(); ++id) {
+    const Report* report = detector.latest(id);
+    if (report != nullptr && report->cluster == 0 && !report->uncovered.empty() &&
+        then.knows_disk(report->machine.disk))
+      cluster.owners.try_emplace(report->machine.disk, cluster.id);
+  }
 }
 
 // Its agent then stops. The disk that this cluster had under that name, if there was one, is still missing.
@@ -384,6 +396,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   const Plan version = renumbered(*inquiry_->file, next);
   const bool is_ours = !next.is_established || inquiry_->file->cluster.id == next.id;
   if (map.phase == Phase::recovering && is_ours) take_members(inquiry_->file->cluster, next);
+  claim_blank_members(inquiry_->file->cluster, detector_, next);
   if (!is_listed) return add_run(version, next);
   Plan& plan = next.runs.at(run);
   if (version.state == RunState::deleted && plan.state == RunState::deleted) {

@@ -1,4 +1,5 @@
 // A deletion outlasts every disk that first recorded it, and then the loss of etcd.
+#include "cluster/versions.hpp"
 #include "core/codec.hpp"
 #include "support/small_run.hpp"
 
@@ -64,6 +65,45 @@ TEST_F(Tombstones, AreLeftAloneWhileTwoMachinesStillHaveThem) {
   start_all();
   world.run_for(25s);
   EXPECT_THAT(status().problems, testing::IsEmpty());
+}
+
+// A power cut may undo removals. Here the files that it brings back have more rounds than the deletion knew of.
+TEST_F(Tombstones, ReplaceTheEarlierPlansInTheirOwnFolder) {
+  start(3, {.clock = {Pacing::greedy}});
+  ASSERT_TRUE(feed({0, 100}));
+  world.run_for(2s);
+  const RunId run = cluster.plan().run;
+  Drive& drive = member(kFeed, 0).computer().drive();
+  const Drive::Image removed = drive.snapshot();
+  cut_all_power();
+  start_all();
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.ask({Verb::stop, run}, 10s));
+  ASSERT_TRUE(cluster.ask({Verb::remove, run}, 10s));
+  world.run_for(10s);
+  cut_all_power();
+  for (const auto& [path, bytes] : removed) {
+    if (!drive.visible(path)) drive.plant(path, path.ends_with(".log") ? bytes + bytes : bytes);
+  }
+  start_all();
+  world.run_for(10s);
+  EXPECT_THAT(cluster.ask({Verb::list}, 10s).value().runs, testing::IsEmpty());
+}
+
+TEST(Tombstone, CoversOutputThatWasTrimmedBeforeTheDisksWereAskedForItsEnd) {
+  Plan old;
+  old.version = {5, 1};
+  old.seen.go_on_to(old.stamp());
+  Tail& tail = old.logs.emplace_back().tail;
+  tail.state = TailState::open;
+  tail.seen_on = tail.ensemble.members.emplace_back().disk = 7;
+  Plan last = old;
+  last.logs[0].trimmed = 20;
+  last.logs[0].epoch_ends[tail.epoch] = {0};
+  for (const Round end : {20, 21}) {
+    tail.seen_end = end;
+    EXPECT_EQ(covers(last.tombstone(1), old), end == 20);
+  }
 }
 
 // Its disk fills after the graph has been written and before the plan is, so no plan's name speaks for the folder.

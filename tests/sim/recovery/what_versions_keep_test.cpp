@@ -1,4 +1,5 @@
 // A version of a run goes only if what is left has every round that it must keep, and every order that it was given.
+#include "client/control_call.hpp"
 #include "support/histories.hpp"
 
 namespace tidelock::sim {
@@ -450,6 +451,39 @@ TEST_F(Wings, ABlankMachineThatIsAloneOnAnEmptiedEtcdConfirmsNoResumption) {
   EXPECT_FALSE(cluster.submit(graph, options, 10s, "pair"));
   cluster.add_machines(2);
   EXPECT_TRUE(cluster.submit(graph, options, 10s, "pair"));
+}
+
+TEST_F(Wings, AMachineThatIsAloneConfirmsNoOrder) {
+  cluster.add_machines(1);
+  const RunId run = cluster.submit(graph, options, 10s, "pair").value().run;
+  const auto is_confirmed = [&](Verb verb) {
+    const auto asker = client();
+    std::optional<Answer> answer;
+    const ControlCall call(asker.second, {verb, run}, [&](const Answer& given) { answer = given; });
+    world.run_until([&] { return answer.has_value(); }, world.now() + 30s);
+    return answer && answer->failure.empty() && answer->refusal.empty();
+  };
+  EXPECT_FALSE(is_confirmed(Verb::stop));
+  EXPECT_FALSE(is_confirmed(Verb::remove));
+  cluster.add_machines(1);
+  EXPECT_TRUE(is_confirmed(Verb::remove));
+}
+
+TEST_F(Wings, AMemberThatHadSavedNoPlanIsNoStrangerForHavingRunAlone) {
+  cluster.add_machines(3);
+  world.run_for(1s);
+  Drive& drive = cluster.machine("m2").computer().drive();
+  drive.set_capacity(drive.used_bytes());
+  resume();
+  ASSERT_THAT(drive.paths(PlanFileName::kFolder), IsEmpty());
+  cut_all_power();
+  drive.set_capacity(Drive::kAmpleBytes);
+  restart_with({}, {"m2"});
+  resume("lone");
+  cluster.machine("m2").on_failure = [](const std::string& message) { ADD_FAILURE() << message; };
+  restart_with({}, {"m0"});
+  meet();
+  EXPECT_THAT(names(), testing::UnorderedElementsAre("pair", "lone"));
 }
 
 // It has heard that the output is being made again, but not yet of the seal, when the first new round is saved.
