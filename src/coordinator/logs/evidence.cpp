@@ -31,7 +31,8 @@ std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutSh
   return seen;
 }
 
-// A link's writer is never more than its delay behind its reader.
+}  // namespace
+
 void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
   std::priority_queue<std::pair<Round, NodeId>> furthest;
   for (NodeId node = 0; node < rounds.size(); ++node) furthest.emplace(rounds[node], node);
@@ -47,8 +48,6 @@ void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
     }
   }
 }
-
-}  // namespace
 
 void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                     Progress& progress) {

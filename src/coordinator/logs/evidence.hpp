@@ -9,6 +9,9 @@
 
 namespace tidelock {
 
+// Raises the nodes' rounds, since a link's writer is never more than its delay behind its reader.
+void spread_upstream(const Graph& graph, std::vector<Round>& rounds);
+
 // Raises the marks of the feeds whose members' processes can no longer vouch for them.
 void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                     Progress& progress);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include "cluster/request.hpp"
+#include "coordinator/logs/evidence.hpp"
 #include "coordinator/logs/proof.hpp"
 #include "coordinator/status/holdback.hpp"
 #include "graph/expiry.hpp"
@@ -218,19 +219,31 @@ Round rounds_sampled(const Plan& plan, const RunSteering& run, Duration schedule
   return std::max(logged, static_cast<Round>(std::clamp(rounds, 0.0, static_cast<double>(kForever))));
 }
 
+// Once the graph has ended, no report will make up for the last ones of a machine that died. Its work shows instead.
+std::vector<Round> rounds_reached(const Plan& plan, const Graph& graph, const Progress& progress) {
+  std::vector<Round> rounds = progress.furthest;
+  for (NodeId node = 0; node < std::min(rounds.size(), plan.furthest.size()); ++node)
+    rounds[node] = std::max(rounds[node], plan.furthest[node]);
+  if (!plan.ended()) return rounds;
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    Round& round = rounds[graph.log(log).node];
+    round = std::max(round, progress.committed(log));
+  }
+  spread_upstream(graph, rounds);
+  return rounds;
+}
+
 void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteering& run, Status& status) {
   const Graph& graph = run.graph();
   const Progress& progress = run.progress();
   status.started = !plan.halted;
+  const std::vector<Round> reached = rounds_reached(plan, graph, progress);
   std::size_t behind = 0;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
     const std::string& name = graph.nodes[node].name;
     NodeReport report = progress.nodes[node];
     status.started &= report.generation == plan.generation;
-    report.round = std::max(progress.furthest[node], node < plan.furthest.size() ? plan.furthest[node] : 0);
-    for (const std::uint32_t output :
-         plan.state == RunState::done ? graph.nodes[node].outputs : std::vector<std::uint32_t>{})
-      report.round = std::max(report.round, progress.committed(graph.log_of_output(output)));
+    report.round = reached[node];
     behind += report.generation != plan.generation ||
               progress.nodes[node].round < std::min(report.round, plan.options.rounds);
     report.processes = progress.processes[node];
@@ -435,8 +448,11 @@ bool has_read_disks(const Plan& plan, const RunReports& reports) {
 }
 
 bool awaits_a_count(const Plan& plan, const RunReports& reports) {
-  const auto is_in_doubt = [](const LogLayout& log) { return log.catching_up() || log.tail.recovered; };
-  if (plan.fenced_at == 0 || std::ranges::none_of(plan.logs, is_in_doubt)) return false;
+  const auto is_in_doubt = [&](const LogLayout& log) {
+    return (plan.fenced_at != 0 && (log.catching_up() || log.tail.recovered)) ||
+           (log.tail.state != TailState::idle && !plan.can_vouch(log.tail.ensemble));
+  };
+  if (std::ranges::none_of(plan.logs, is_in_doubt)) return false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.current(id);
     if (plan.machines[id].up && !reports.settled(id) && (report == nullptr || report->loading)) return true;

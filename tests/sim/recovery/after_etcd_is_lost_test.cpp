@@ -112,6 +112,25 @@ TEST_F(AfterEtcdIsLost, TheNodesOfAStoppedRunAreAsFarAsTheyWere) {
   EXPECT_EQ(status().nodes[kMixer].report.round, before);
 }
 
+TEST_F(AfterEtcdIsLost, TheNodesOfAStoppedRunAreAsFarAsItsOutputShows) {
+  start(3, {.clock = {Pacing::greedy}});
+  const auto antenna = client();
+  world.etcd().set_up(false);
+  cluster.machine("m0").computer().cut_power();  // So nobody hears how far they get.
+  ASSERT_TRUE(feed(antenna, {0, 200}, std::string(200 * kFrameBytes, 'x')));
+  world.run_for(1s);
+  cut_all_power();
+  world.etcd().set_up(true);
+  cluster.workload().round_cost = [](NodeId) { return 1s; };
+  start_all();
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop, .run = cluster.plan().run}, 20s));
+  world.run_for(5s);
+  const Status now = status();
+  ASSERT_GE(now.logs[kOutput].committed, 200U);
+  EXPECT_GE(now.nodes[kMixer].report.round, now.logs[kOutput].committed);
+  EXPECT_GE(now.nodes[0].report.round + kDelay, now.logs[kOutput].committed);
+}
+
 TEST_F(AfterEtcdIsLost, ALiveRunStillCountsItsFlaggedRounds) {
   start(3);
   const auto flag = [&](Rounds rounds) {
