@@ -186,9 +186,9 @@ struct LogLayout {
   bool catching_up() const { return !abandoned.empty() || returned; }
   // That epoch may have saved the output up to `end`, whatever those machines have now. So it is made again that far.
   void owe(Epoch epoch, Ensemble ensemble, Round end);
-  // Whether it has yet to be found how far that epoch went, since a recovery or because it was abandoned.
+  // Whether it has yet to be found how far that epoch goes, since it is the tail or was abandoned.
   bool is_in_doubt(Epoch epoch) const {
-    return (tail.recovered && tail.is_being_sealed() && (epoch == tail.epoch || epoch == tail.predecessor)) ||
+    return (tail.state != TailState::idle && (epoch == tail.epoch || epoch == tail.predecessor)) ||
            std::ranges::count(abandoned, epoch, &Abandoned::epoch) > 0;
   }
   // An end below this may be short of rounds that somebody has been given.

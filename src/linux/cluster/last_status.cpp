@@ -247,10 +247,36 @@ void describe_others(const fs::path& dir, Status& status, std::uint64_t& budget_
   describe_forks(entries, status);
 }
 
+// A full disk must not keep the cluster from starting, since nothing can be deleted without it.
+void raise_shown_ends(const fs::path& machine, const Plan& plan, const std::map<LogId, Round>& counts) {
+  if (entries_of(machine / run_folder(plan.run)).empty()) return;
+  const std::string path = CounterFile::ends_path(plan.run);
+  auto ends = decode_file<CounterFile::Ends>(read_if_possible(machine / path)).value_or(CounterFile::Ends{});
+  bool is_news = false;
+  for (const auto& [log, count] : counts) {
+    ShownEnd& end = ends.by_log[log];
+    is_news |= count > end.round;
+    if (count > end.round) end.follow({plan.logs[log].tail.epoch, count});
+  }
+  if (is_news) std::ignore = Folder(machine).replace(path, encode_file(ends));
+}
+
 }  // namespace
 
 void save_last_status(const std::string& dir, const Status& status) {
   Folder(dir).replace(status_path(status.run), encode_file(status));
+}
+
+void keep_last_counts(const std::string& dir) {
+  for (const Plan& plan : stored_plans(dir)) {
+    std::map<LogId, Round> counts;
+    for (LogId log = 0; log < plan.logs.size(); ++log) {
+      if (!plan.logs[log].borrowed && plan.logs[log].tail.state != TailState::idle)
+        counts[log] = StoredLog(dir, plan, log).saved_end();
+    }
+    if (counts.empty()) continue;
+    for (const Machine& machine : plan.machines) raise_shown_ends(fs::path(dir) / machine.name, plan, counts);
+  }
 }
 
 Status load_last_status(const ClusterLocation& cluster) {

@@ -9,5 +9,7 @@ namespace tidelock {
 void save_last_status(const std::string& dir, const Status& status);
 // What the machines' folders show now, with the counts of the last that was saved. Throws Failure or BadInput.
 Status load_last_status(const ClusterLocation& cluster);
+// Before the folder's agents start. Any of those counts may have been shown, so the machines are to recall them.
+void keep_last_counts(const std::string& dir);
 
 }  // namespace tidelock

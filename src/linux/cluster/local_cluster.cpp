@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "cluster/records.hpp"
+#include "linux/cluster/last_status.hpp"
 #include "linux/disk/private_folder.hpp"
 #include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/unix_url.hpp"
@@ -106,6 +107,7 @@ LocalCluster::LocalCluster(EventLoop& loop, Options options)
   if (options_.hold_trims)
     or_fail(mknod((sockets_ / kNoTrimsMark).c_str(), S_IFREG | 0600, 0), "write in " + sockets_.string());
   start_etcd();
+  keep_last_counts(options_.dir);
   probe_.emplace(loop_, EtcdAccess{unix_url(sockets_ / kClientSocket)}, key_);
   await_etcd(loop_.now() + kEtcdStartTimeout);
 }
