@@ -393,7 +393,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [763: `run` refused a folder that had lost its etcd and one machine's disk](bugs/763-run-refuses-a-folder-with-a-new-disk.md)
 - [764: A late copy of an order undid the operator's next one](bugs/764-late-copy-of-an-order-undoes-the-next.md)
 - [765: After 1,024 changes of coordinator within one epoch, a run forked without end](bugs/765-a-thousand-coordinators-fork-a-run.md)
-- [766: A machine that cannot reach etcd does not learn of a new coordinator](bugs/766-machine-cut-off-from-etcd-stays-down.md) **(open)**
+- [766: A machine that cannot reach etcd does not learn of a new coordinator](bugs/766-machine-cut-off-from-etcd-stays-down.md)
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bugs/775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bugs/776-simulator-forbids-a-promised-fork.md)
 - [777: A recovery took back the trim of an output](bugs/777-recovery-takes-back-a-trim.md)
@@ -556,3 +556,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [998: A capture that is given again may log its sender's other stream](bugs/998-resumed-capture-takes-another-address.md)
 - [1101: The status of a stopped folder counted rounds that were on one disk](bugs/1101-stopped-folder-counts-one-disk.md)
 - [1102: A head that had only paused ended the one receiver that had the samples](bugs/1102-paused-head-loses-its-samples.md)
+- [1103: Status showed fewer rounds after a restart than the stopped folder had](bugs/1103-count-falls-when-a-folder-restarts.md)

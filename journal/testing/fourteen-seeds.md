@@ -25,7 +25,7 @@ Each remedy was then tried there by itself, but for the two that change a report
 | what happened | the remedy | the test |
 |---|---|---|
 | A rack was away, and had the only sound shards of a few rounds. So no copy of that segment could be completed, and its other rounds were never given the second shards with which they outlast another rack. | Such a hole counts as one that is lost does. | `ARoundThatOnlyAnAbsentOneHasLeavesNoOtherRoundToASingleRack` |
-| A source with no standby died on a machine that was cut off from etcd for good. Its successor is a client, and could not find the log. | None yet: [766](../bugs/766-machine-cut-off-from-etcd-stays-down.md). | |
+| A source with no standby died on a machine that was cut off from etcd for good. Its successor is a client, and could not find the log. | It asks through its agent: [766](../bugs/766-machine-cut-off-from-etcd-stays-down.md). | `CutFromEtcd` |
 
 An earlier note said that the tail of a log on a pair of machines that cannot commit should be sealed. We could not make that stall again. A pair was given nine lasting faults, and then joined by others in six ways.
 It went on, or was reopened wider, except where no two machines with room could reach each other, or the newcomer was itself cut off from one of the pair.
@@ -34,4 +34,5 @@ One of CI's own seeds then found a recovery that never ended. A plan was being w
 But the machine judged its files only when the map changed, and went on offering. It now judges such a file at once. `LateWrite` is the test; 3 of its 26 moments fail without the fix.
 
 A change elsewhere then failed the test of a slow disk that should keep its own log. That was no bad luck: 10 of 16 other seeds failed it too. The disk lost its head 1.7 s after its other logs, while it was still working off what had been queued for those.
-A flat 3 s for that mended 8 of the 10, but held up a run with shallow links. It now gets as long as a recovering cell does, which follows from the links, unless its backlog is full. That rule was not run on the 16.
+A flat 3 s for that mended 8 of the 10, but held up a run with shallow links. It now gets as long as a recovering cell does, which follows from the links, unless its backlog is full. With that rule the disk kept its head on each of seeds 1 to 40.
+Nine of them failed the test for another reason: the output's head had begun away from its node, and moved there at 10 s, with a pause of 3 ms.

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client/synthetic_feed.hpp"
+#include "cluster/store_bypass.hpp"
 
 namespace tidelock::sim {
 
@@ -23,8 +24,10 @@ SimSource::~SimSource() {
 }
 
 void SimSource::be_a_client(std::function<void(ClusterView&)> main) {
-  auto& view =
-      process_.emplace<ClusterView>(process_.loop(), process_.network(), process_.store(), RunChoice{.run = job_.run});
+  const StoreBypass::Way way{job_.address, {.to = job_.incarnation}};
+  auto& store = process_.emplace<StoreBypass>(process_.loop(), process_.network(), process_.store(),
+                                              [way] { return std::optional(way); });
+  auto& view = process_.emplace<ClusterView>(process_.loop(), process_.network(), store, RunChoice{.run = job_.run});
   auto& waiting = process_.emplace<std::optional<Ticker>>();
   waiting.emplace(process_.loop(), 20ms, [&view, &waiting, job = job_, main = std::move(main)] {
     if (view.plan().logs.empty()) return;

@@ -12,7 +12,8 @@ constexpr std::uint64_t kTurnsPerScrubUnderStrain = 10;
 }  // namespace
 
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
-    : store_(store),
+    : own_store_(store),
+      store_(loop, network, store, [this] { return choose_bypass(); }),
       config_(std::move(config)),
       self_{
           config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set, config_.bandwidth,
@@ -27,8 +28,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                std::make_shared<CommitLatencies>(),
                std::make_shared<Throttle>(loop),
                [this] { session_->report_now(); }},
-      follower_(loop, store, self_),
-      graphs_(loop, disk, store, [this] { follow_runs(); }),
+      follower_(loop, store_, self_),
+      graphs_(loop, disk, store_, [this] { follow_runs(); }),
       prober_(loop, network, network_, follower_.map(), self_.incarnation),
       closed_(loop, disk),
       log_lane_(network, Lane::log, self_.incarnation,
@@ -37,6 +38,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                 }),
       checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
+                         if (first.type == AskBypass::kType)
+                           return lend_store(std::move(connection), expect<AskBypass>(first));
                          if (first.type == AskOrphan::kType) {
                            const bool is_in_term = expect<AskOrphan>(first).term == map().history.now().term;
                            if (is_in_term && session_ && session_->is_orphaned())
@@ -73,6 +76,17 @@ void Agent::join(DiskId disk) {
     return graphs_.stuck() || plans_->is_stranger_to(map()) ? std::nullopt : std::optional(make_report());
   };
   session_->on_directive = [this](const Directive& directive) { obey(directive); };
+}
+
+// A coordinator first gives way, so that the cluster's decisions do not hang on two machines.
+std::optional<StoreBypass::Way> Agent::choose_bypass() const {
+  return session_ && (!coordinator_ || coordinator_->is_overdue()) ? session_->draw_bypass() : std::nullopt;
+}
+
+// Only its own sources are passed on to a third machine, so no call goes round in a circle.
+void Agent::lend_store(ConnectionPtr connection, const AskBypass& asked) {
+  if (map().history.has_lost_term(asked.term)) return;
+  bypasses_.adopt(std::move(connection), asked.term == 0 ? store_ : own_store_);
 }
 
 void Agent::on_new_map(bool afresh) {

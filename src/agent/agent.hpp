@@ -7,6 +7,7 @@
 #include "agent/session/coordinator_session.hpp"
 #include "agent/session/prober.hpp"
 #include "cluster/directive.hpp"
+#include "cluster/store_bypass.hpp"
 #include "coordinator/coordinator.hpp"
 #include "core/run_router.hpp"
 
@@ -48,8 +49,12 @@ class Agent {
   void adjust_throttle();
   RunShare* share_of(RunId run) { return shares_.contains(run) ? &shares_.at(run) : nullptr; }
   Report make_report();
+  std::optional<StoreBypass::Way> choose_bypass() const;
+  void lend_store(ConnectionPtr connection, const AskBypass& asked);
 
-  Store& store_;
+  Store& own_store_;
+  StoreBypass store_;
+  BypassServer bypasses_;
   AgentConfig config_;
   Machine self_;
   NotingNetwork network_;

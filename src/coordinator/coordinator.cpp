@@ -268,6 +268,10 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
 
 bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience + grace_for_logs(map()); }
 
+bool Coordinator::is_overdue() const {
+  return loop_.now() - store_heard_at_ >= 2 * (kStorePatience + grace_for_logs(map()));
+}
+
 // The counts that are inherited can be old, if etcd was away. The machines, and logs that reopen soon, give better
 // ones.
 bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
@@ -275,7 +279,9 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
   if (state_.detector.calling_roll() || (open != nullptr && open->steering() == nullptr)) return false;
   if (open == nullptr) return true;
   const Plan& plan = map().runs.at(run);
-  if (awaits_a_count(plan, RunReports(state_.detector, map(), run))) return false;
+  if (awaits_a_count(plan, RunReports(state_.detector, map(), run)) ||
+      awaits_a_count(seen.runs.at(run), RunReports(state_.detector, seen, run)))
+    return false;
   // etcd has lost its counts, and with every disk heard, only time is needed for the seals to find them again.
   const auto is_recounted = [](const LogLayout& log) { return log.tail.recovered && log.tail.is_being_sealed(); };
   const bool is_recounting = map().unheard.empty() && std::ranges::any_of(plan.logs, is_recounted);

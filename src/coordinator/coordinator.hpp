@@ -19,6 +19,8 @@ class Coordinator {
   void on_new_map();
   // As when etcd is full, and so still answers reads.
   bool cannot_write() const { return pulse_has_failed_; }
+  // It has been without etcd for so long that any machine which reaches that could have taken over.
+  bool is_overdue() const;
 
  private:
   // Those who ask the same get one answer.

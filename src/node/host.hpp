@@ -38,6 +38,9 @@ struct SourceJob {
   std::vector<std::string> feeds;  // That it supplies.
   std::string machine;
   std::uint64_t token = 0;  // See Sender.
+  // Its agent's, through which it asks etcd if it has no way of its own.
+  std::string address;
+  std::uint64_t incarnation = 0;
 };
 
 // Destroying it kills the command, with all that it has started, and ends its callbacks.

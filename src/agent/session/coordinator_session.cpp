@@ -194,6 +194,19 @@ bool CoordinatorSession::is_orphaned() const {
   return now - std::max(heard_at_, store_stalled_at_) > 2s && !(polling_ && now - polled_at_ > kStoreStall);
 }
 
+// The map may be old, so one that it shows as down has a chance too.
+std::optional<StoreBypass::Way> CoordinatorSession::draw_bypass() const {
+  const ClusterMap& map = follower_.map();
+  if (!is_store_live_) return std::nullopt;
+  std::vector<const Machine*> lots;
+  for (const Machine& machine : map.machines) {
+    if (machine.name != self_.name && !machine.address.empty()) lots.insert(lots.end(), machine.up ? 4 : 1, &machine);
+  }
+  if (lots.empty()) return std::nullopt;
+  const Machine& drawn = *lots[loop_.random() % lots.size()];
+  return StoreBypass::Way{drawn.address, {.to = drawn.incarnation, .term = map.history.now().term}};
+}
+
 void CoordinatorSession::poll_map() {
   polling_ = true;
   polled_at_ = loop_.now();

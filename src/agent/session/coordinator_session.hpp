@@ -7,6 +7,7 @@
 #include "agent/session/map_follower.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/report.hpp"
+#include "cluster/store_bypass.hpp"
 #include "core/fading_peak.hpp"
 
 namespace tidelock {
@@ -24,6 +25,8 @@ class CoordinatorSession {
   bool is_orphaned() const;
   // It hears a coordinator, which says that etcd does not answer.
   bool coordinator_lacks_store() const { return !coordinator_has_store_ && loop_.now() - heard_at_ < 5s + grace(); }
+  // Some other agent to ask etcd through. None while this one's etcd may be a copy.
+  std::optional<StoreBypass::Way> draw_bypass() const;
 
   std::function<std::optional<Report>()> make_report;  // Nothing, to be taken for down.
   std::function<void(const Directive&)> on_directive;

@@ -169,7 +169,8 @@ void Sources::look() {
 }
 
 void Sources::start(const Job& job, State& state) {
-  SourceJob order{job.command, plan_.run, {}, plan_.machines[access_.self].name, access_.loop.random() | 1};
+  const Machine& self = plan_.machines[access_.self];
+  SourceJob order{job.command, plan_.run, {}, self.name, access_.loop.random() | 1, self.address, self.incarnation};
   for (const LogId feed : job.feeds) {
     logs_.admit_source(feed, order.token);
     order.feeds.push_back(plan_.logs[feed].name);

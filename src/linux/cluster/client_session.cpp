@@ -25,6 +25,14 @@ constexpr Duration kRollCallPatience = 400ms;
 constexpr Duration kCopyCheckPatience = 2s;  // Then it goes on as among machines that are all down.
 // Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
 constexpr Duration kRefusalPatience = 3s;
+
+// A source's command may also be the client of some other cluster.
+std::optional<StoreBypass::Way> way_through_agent(const EtcdAccess& etcd) {
+  const SourceEnvironment* source = SourceEnvironment::of_this_process();
+  if (source == nullptr || source->etcd.urls != etcd.urls) return std::nullopt;
+  return StoreBypass::Way{source->job.address, {.to = source->job.incarnation}};
+}
+
 }  // namespace
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
@@ -33,7 +41,8 @@ ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop
       may_write_(access.key.may_write()),
       dir_(access.dir),
       network_(loop_, access.key),
-      store_(loop_, access.etcd, access.key),
+      etcd_(loop_, access.etcd, access.key),
+      store_(loop_, network_, etcd_, [this] { return way_through_agent(access_.etcd); }),
       view_(loop_, network_, store_, access.run) {
   keep_freed_memory();
 }
@@ -70,14 +79,14 @@ void ClientSession::check_folder_is_served() const {
 void ClientSession::await_store(Duration timeout) {
   if (run_until([&] { return view_.store_answered(); }, timeout)) return;
   check_folder_is_served();
-  throw Failure("cannot reach " + store_.last_error());
+  throw Failure("cannot reach " + etcd_.last_error());
 }
 
 // The copy may have been given agents of its own since the view was read.
 void ClientSession::refresh_view(Duration timeout) {
   const Time asked_at = loop_.now();
   if (!run_until([&] { return view_.read_since(asked_at); }, timeout))
-    throw Failure("cannot reach " + store_.last_error());
+    throw Failure("cannot reach " + etcd_.last_error());
 }
 
 // A folder's etcd is its own, and a source has been given its agent's.
@@ -105,7 +114,7 @@ void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& m
     if (has_seen_pulse_) return refresh_view(timeout);
     const Duration waited = loop_.now() - began;
     if (waited >= timeout)
-      throw Failure(first ? "no agent of this cluster answers" : "cannot reach " + store_.last_error());
+      throw Failure(first ? "no agent of this cluster answers" : "cannot reach " + etcd_.last_error());
     if (waited >= kPulsePatience && !std::exchange(has_warned, true))
       spdlog::warn("no agent writes to this etcd; waiting for one");
     if (first && loop_.now() >= ask_at && may_ask()) {
@@ -170,7 +179,7 @@ RunId ClientSession::await_choice(Duration timeout, bool make_sure) {
   const RunChoice& choice = view_.choice();
   const auto look_up = [&] {
     if (!run_until([&] { return choice.run != 0 || view_.is_current(); }, timeout))
-      throw Failure("cannot reach " + store_.last_error());
+      throw Failure("cannot reach " + etcd_.last_error());
   };
   look_up();
   if (choice.run == 0 && view_.cluster().phase == Phase::normal && (make_sure || !choice.name.empty())) {
@@ -310,7 +319,7 @@ Status ClientSession::submit(const Graph& graph, const std::string& name, const 
 BlobName ClientSession::upload(const Graph& graph, Duration timeout) {
   std::optional<BlobName> name;
   const BlobUpload upload(loop_, store_, to_blob(graph), [&](BlobName done) { name = std::move(done); });
-  if (!run_until([&] { return name.has_value(); }, timeout)) throw Failure("cannot write to " + store_.last_error());
+  if (!run_until([&] { return name.has_value(); }, timeout)) throw Failure("cannot write to " + etcd_.last_error());
   return *name;
 }
 
@@ -370,7 +379,7 @@ StoredMap ClientSession::load_map(Duration timeout) {
     etcd.load(none, [&](std::optional<StoredMap> map) { answer.emplace(std::move(map)); });
     run_until([&] { return answer.has_value(); });
     if (*answer) return **answer;
-    if (loop_.now() > deadline) throw Failure("cannot reach " + store_.last_error());
+    if (loop_.now() > deadline) throw Failure("cannot reach " + etcd_.last_error());
     run_for(50ms);
   }
 }
@@ -397,7 +406,7 @@ void ClientSession::apply_before_agents(const Request& request, const Task& on_a
     run_until([&] { return written.has_value(); });
     if (*written) return;
   }
-  throw Failure("cannot write to " + store_.last_error());
+  throw Failure("cannot write to " + etcd_.last_error());
 }
 
 bool ClientSession::recover(std::uint32_t machines, Duration timeout) {

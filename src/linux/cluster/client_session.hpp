@@ -3,6 +3,7 @@
 
 #include "client/control_call.hpp"
 #include "cluster/map_store.hpp"
+#include "cluster/store_bypass.hpp"
 #include "linux/cluster/cluster_location.hpp"
 #include "linux/cluster/copy_check.hpp"
 #include "linux/etcd/signed_store.hpp"
@@ -80,7 +81,8 @@ class ClientSession {
   std::string dir_;
   bool has_seen_pulse_ = false;
   TcpNetwork network_;
-  SignedStore store_;
+  SignedStore etcd_;
+  StoreBypass store_;
   ClusterView view_;
   std::optional<CopyCheck> copy_check_;
   bool knows_coordinator_ = false;  // To be of this etcd.

@@ -10,7 +10,7 @@
 namespace tidelock {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdAccess, urls, ca_file, cert_file, cert_key_file, login_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceJob, run, feeds, machine, token)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceJob, run, feeds, machine, token, address, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEnvironment, etcd, key_file, job)
 
 namespace {

@@ -3,11 +3,8 @@
 
 Three machines. The coordinator loses its way to etcd, and nothing else. Another takes over, but the old one never hears of that, and counts as down for as long as the cut lasts.
 When one more machine then fails, the feed and the graph stand still, though two sound machines reach each other, and one of them coordinates through a sound etcd.
-With the argument `other`, the machine that is cut off from etcd is not the coordinator, and all goes on: an agent needs no etcd while it hears the coordinator.
-
-Cause: an agent learns of a new coordinator only from etcd or from the coordinator that it follows (agent/session/coordinator_session.cpp), and the new one dials nobody."""
+With the argument `other`, the machine that is cut off from etcd is not the coordinator, and all goes on: an agent needs no etcd while it hears the coordinator."""
 # Bug: 766
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
