@@ -23,3 +23,6 @@ shared cores with a load of 100 to 130:
 **What went wrong.** With pybind11's GIL guards, a script that ended while a daemon thread followed an output aborted,
 4 times out of 4. Python ends such a thread by unwinding it when it next asks for the GIL, and the guards ask in a
 destructor. `python/native/gil.hpp` parks the thread instead.
+
+**`bench/python.py`.** In three runs at commit d872710 on a 32-core EPYC, following 20,000 rounds/s took
+10 to 11% of a core, saved output was read at 198,000 to 203,000 rounds/s, and a feed took 122,000 to 130,000.

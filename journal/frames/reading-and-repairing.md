@@ -53,4 +53,46 @@ It is kept for networks with a round trip, where it has not been measured.
 Repair pays that seven times, so about 9 is its floor with these passes and this code, and a third of 21 is below it. An audit pays it too, and then again for each link between machines.
 
 **Audits on fewer machines.** `experiments/placement/narrow-audits.patch` gives each piece `WIDTH` machines, so that fewer links cross. With one, a graph of 57 nodes on one host took 4.08 and 3.95 s instead of 6.96 and 6.10, but the graph of 3 nodes
-took 2.78 and 2.75 instead of 2.37 and 2.38. On real machines it would also bring all feeds through one network card, and all state into one memory. Placement would have to weigh that, so it is not the default.
+took 2.78 and 2.75 instead of 2.37 and 2.38. On real machines it would also bring all feeds through one network card, and all state into one memory. Placement would have to weigh that, so it did not become the default.
+
+## A second look
+
+**The roofline.** A profile of b6d18e0a on a Xeon gave these core-seconds for each GB that `read` printed. None can go while bytes are read from a file, encrypted and sent over TCP.
+
+| out of the page cache | the cipher, at both ends | into the socket, whose pages are zeroed first | out of it | one checksum | all of those | measured |
+|---|---|---|---|---|---|---|
+| 0.4 | 0.4, or 0.2 in the cache | 0.2 | 0.15 | 0.1 | 1.25 | 2.1 |
+
+Repair pays that seven times, and 1.5 to decode and write: 10 core-seconds a GB, where a third of 66fdb0d's is 9. An audit's copies into, through and out of rings add a seventh of its time.
+
+Each change by itself, in turn, with ten machines in memory on four crowded cores:
+
+| the change | measure | without | with |
+|---|---|---|---|
+| only the reader verifies a record | the machines' core-seconds a GB: `read` | 1.56; 1.99 | 1.48; 1.56 |
+| | `read --feed` | 1.98; 2.38 | 1.68; 1.82 |
+| | repair | 18.9; 20.5 | 16.1; 16.7 |
+| each of ten pieces keeps to its own machine | an audit of 3 nodes, s | 4.52; 4.38; 4.59 | 3.98; 3.74; 4.06 |
+| | of 54 nodes | 11.97; 11.40; 10.98 | 8.40; 8.81; 8.77 |
+| eight pieces are submitted and deleted together | of 3 nodes | 3.88; 4.17; 3.45 | 3.44; 3.48; 3.29 |
+
+- **One checksum.** The holder's ran at a third of its speed, since another thread had read the bytes. A reader that is sent an unsound record now asks the same holder again, to verify, so damage is found as soon as before.
+- **Machines of their own.** The objections to narrow audits go if the pieces share all the machines out: each has no more nodes or traffic than before. It is done only if the cores divide nearly evenly.
+  With two pieces of 3 nodes it gained nothing. Eight pieces on ten machines and all 32 cores took 3.13 core-seconds a GB against b6d18e0a's 4.43, but **4.36 s against 2.84**. That is one run each, at loads of 200 and 160, and before pieces were submitted together. It has not been timed on an idle host.
+- **Together.** In that run of 4.36 s, submitting took 1.06 s and deleting 0.36.
+- We guessed that more pieces would help. On four cores ten took a third longer than five, since each starts all the processes and connections.
+
+`bench/afterwards.py --rounds 200000`, on the same four cores, in turn, with every byte checked:
+
+| | 66fdb0d | now | ratio of medians |
+|---|---|---|---|
+| `read`, s | 1.78; 1.70; 2.13 | 1.00; 1.03; 0.97 | 1.8 |
+| `read --feed`, s | 2.16; 1.83; 1.99 | 1.50; 1.25; 1.37 | 1.5 |
+| `audit`, s | 6.19; 6.83; 6.27 | 4.28; 4.38; 4.28 | 1.5 |
+| `replay`, s | 7.71; 10.49; 9.78 | 5.84; 7.84; 6.84 | 1.4 |
+| repair, core-seconds a GB | 32.4; 26.9; 28.2 | 13.8; 14.1; 14.2 | 2.0 |
+
+There only the processors' time counts. With all 32 cores, though at a load of 120 to 200, 2 GB took 66fdb0d 4.20 s to `read`, and 2.83 as a feed. b6d18e0a took 0.49 and 0.73 s, and a build with the first two changes 0.93 and 1.08.
+Those are single runs. **So reading can reach three times where there are cores for it, and audits, replays and repair have not.**
+
+**Not built.** Answers through shared memory would spare the cipher and the socket, a third of a repair, but only among agents on one host. Mapping files would spare one copy, and turn a disk's error into a signal.

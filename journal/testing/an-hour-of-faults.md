@@ -37,3 +37,13 @@ Clients are left as they are. A `feed` cannot grow beyond its window of 32 MiB, 
 
 **Tombstones grow, and still do.** Each piece of an audit leaves 0.3 kB in etcd and a file of 1 kB on each machine. The live plans stayed under 2 kB. To drop an audit's tombstone would let an old etcd,
 or a machine that was away, bring the audit back, with its hold on trimming. An audit each minute for a year would take 160 MB of etcd, so we left it, and the benchmark counts them apart.
+
+## With memory given back
+
+This is the start of a second run, on a later build and a host that was busier still. The median of minutes 16 to 25, and of the same minutes before:
+
+| MB | before | after |
+|---|---|---|
+| memory of all machines | 590 | 397 |
+| the first coordinator's own | 139 | 83 |
+| the other spared agent's | 62 | 19 |

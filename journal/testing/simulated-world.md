@@ -20,3 +20,5 @@ so that events can hold plain pointers.
 Fifty connections echoing 80-byte messages ran at 7.3 million events a second on one core (one run, quiet host).
 
 Not modelled: tasks take no time, and connections do not share bandwidth. So it says nothing about speed.
+
+At d872710, on an EPYC, a seed took 48 to 60 ms of CPU, and a crowded run 95 to 112.
