@@ -52,11 +52,25 @@ in one submission, and a journal of 24 MiB whose contents go to the files once a
 Most of that saving is not the design's. Both fell behind, and late batches are larger and fewer. In three earlier rounds at 10,000 rounds/s, the first of them with batches of 8 ms, the one run in which io_uring's median wait was under 20 ms took 0.090 cores, against 0.069 to 0.090 for threads
 that waited longer. The journal took 0.033 to 0.040 there, wrote up to half as much again, and had a median wait of up to 200 or 500 ms, where threads had up to 50 or 100.
 
-So threads stay. With one group under way at a time, a write waits for the slowest of the group before it, and then for the slowest of its own, and a disk that is shared makes that long. Neither was measured on an idle disk, where they may do better.
+So threads stay. With one group under way at a time, a write waits for the slowest of the group before it, and then for the slowest of its own, and a disk that is shared makes that long.
 Halving the number of batches saves syncs as well, and their messages too.
+
+## And on a quiet device
+
+No real disk was ever idle, so this is a journalled ext4 on a loop device in memory, which nothing else used. It shows what the file system costs, and nothing of a medium. `bench/commits.py --rate 2000` ran in turns on four crowded cores, and all kept the rate.
+The last column is from `bench/latency.py --feeds 1`. The threads of the loop device and of ext4 are not counted.
+
+| for one machine | cores that write | MB/s written | synced within 20 ms | within 50 | 99% acknowledged, ms |
+|---|---|---|---|---|---|
+| **a thread for each file** | 0.074; 0.075 | 13; 14 | 65%; 36% | 99.8%; 98.5% | 66; 62; 75 |
+| io_uring | 0.064; 0.064 | 14; 14 | 32%; 45% | 97.5%; 98.7% | 70; 85; 74 |
+| the journal | 0.023; 0.022 | 25; 25 | 89%; 93% | 99.3%; 99.7% | 79; 82; stopped after 45 s |
+
+io_uring gains a seventh of the writers' CPU, and no time. **With ten logs on a device that has bandwidth to spare, the journal is the best of the three,** at under a third of the CPU. It is not the default because it is not whole:
+nothing replays it after a crash, and no reader of a stopped folder knows it. It also writes nearly twice the bytes, which a disk at its limit cannot afford.
 
 **What is left.**
 
 - Whole copies are read soon, and stay in the page cache. So do shards of under 512 bytes, and all on a disk with larger sectors.
-- While one member is over 10 ms late, the others replace their file of marks for each batch. On the busy host that was 8% of all syncs, and creating small files took 15% of the writers' time.
+- While one member is over 10 ms late, the others sync their file of marks for each batch, though [now in place](passes-over-memory.md#the-tail-of-acknowledgements).
   A mark that runs ahead would spare them, but a feed would then wait after a power cut in which one member stays off.

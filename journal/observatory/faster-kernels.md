@@ -49,3 +49,26 @@ For 512 inputs that is 160 bytes a round beside 8 KB of spectra. With 4,096 chan
 Eight slices need no integration of whole batches now, since the last batch may be short. The 2.1 million links would be 130 MB of text, so a `[[link]]` may have lists of names: 0.9 MB, and `check` takes 1.8 s.
 An engine has 42 to 47 µs of arithmetic in a round of 50, before the runtime's own cost for its 2,048 links. That leaves no slack, and the graph has not been run.
 Sixteen slices would need frames of 2 bytes. The next step is to divide the baselines.
+
+## A second round
+
+With AVX2 the filter bank still took 2.6 and 1.8 times as long as FFTW, where the aims are 2 and 1.5. These are µs for a round on a busy Xeon: the medians of 400 short turns, in which all versions and FFTW alternate in one process.
+Each row adds to the one above. "Cold" has 256 thin ports, and rings too large for any cache, as in a real array.
+
+| | AVX2, 128 | 4,096 | cold | AVX-512, 128 | 4,096 | cold |
+|---|---|---|---|---|---|---|
+| FFTW | 2.13 | 127 | | 2.20 | 132 | |
+| before | 5.95 | 253 | 8.23 | 4.11 | 174 | 6.01 |
+| four cells' gains at once, since each channel's waits for the last | 5.67 | 242 | 7.83 | 3.82 | 161 | 5.80 |
+| AVX2 rounds and packs two channels together | 5.32 | 229 | 7.59 | 3.75 | 161 | 5.73 |
+| taps folded spectrum by spectrum, and no last pass of radix 2 | 5.35 | 220 | 7.77 | 3.83 | 163 | 5.79 |
+| one address for both parts of a point | 5.08 | 212 | 7.26 | 3.73 | 158 | 5.82 |
+| the change that the next frames' lines make, fetched among the arithmetic; from another run | +0.15 | +3 | −0.92 | +0.13 | +3 | −0.60 |
+
+The last makes the comparison with FFTW worse, and a real array faster, so it stays. Prefetching had [not paid before](../frames/cost-of-a-byte.md#what-did-not-pay).
+The old and the new code gave the same bits in 4,000 random set-ups, with zooms, long cells, fast fringes, saturation and corrections.
+
+**With AVX2 it now takes 2.4 and 1.6 times FFTW's time, and misses both aims.** With AVX-512 it takes 1.7 and 1.2 to 1.4. Of the AVX2 time, the taps take 30%, the transform 36%, the gains and rounding 18%, and the geometry and copies the rest.
+So the transform alone is faster than FFTW's, and the miss is work that FFTW does not do. Fused multiply-adds gave 2.1 and 1.5, but change the bits, and would still miss at 128 channels.
+
+The AVX2 engine is unchanged, and did 1.6 to 1.75 times as much as `cherk` on this day, against an aim of 2. Its loop is at [the limit of the ports](../frames/cost-of-a-byte.md#the-kernels-on-this-host).
