@@ -38,6 +38,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Stragglers: look where the frames pile up](recovery/stragglers.md)
 - [One policy: take no more than the fault calls for](recovery/one-policy.md)
 - [Feeds on slow paths, and the wait for a new head](recovery/slow-paths.md)
+- [Replacing a coordinator sooner](recovery/replacing-a-coordinator-sooner.md)
 - [The disk stops the agent after a failed sync; its callers do not](recovery/failed-syncs.md)
 - [A shortage is waited out, unless the graph never started](recovery/shortages.md)
 
@@ -57,6 +58,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Faults on real machines](frames/faults-on-real-machines.md)
 - [The whole array](frames/the-whole-array.md)
 - [One host, after the crew, the fixed cuts and the policy](frames/one-host-after-the-crew.md)
+- [Catching up, and a machine's cost among many](frames/catching-up-and-growth.md)
 - [Figures of earlier commits](frames/earlier-figures.md)
 - [Nodes see only shared memory; a relay owns the sockets](frames/relay-or-sockets-in-nodes.md)
 - [Thin links: count the messages, not the rounds](frames/thin-links.md)

@@ -35,7 +35,7 @@ From that run's events, commit marks and acknowledgements, in seconds.
 
 - The verdict now comes at 0.85 s and not 1. Stumbles of 0.7 s must cost nothing, and watchers hear a machine every 0.125 s.
 - A client that is held up asked etcd every 0.5 ms for each log, which is 0.26 s among 512. One whose head has fallen silent now asks six times as often, for up to 3 s.
-- When a rack was lost, seven feeds paused for 1.3 to 1.6 s and eight for 2.0 to 2.6. A lost first packet would fit, since TCP repeats it after a second, and a feed needs 13 new connections.
+- When a rack was lost, six feeds paused for 1.3 to 1.6 s and eight for 2.0 to 2.6. A lost first packet would fit, since TCP repeats it after a second, and a feed needs 13 new connections.
   We have no capture that shows it. A dial now tries a second socket after 0.1, 0.3 and 0.7 s.
 - The wait goes on growing after the first acknowledgement, by up to 0.4 s. The new head's machine is then also taking in all that its nodes must run again. That is not mended.
 
@@ -48,3 +48,23 @@ Longest waits in the simulator, with 8 feeds on 12 machines behind links of 2 s.
 | the head frozen | 0.92 |
 | one path at 0.7 of the feed's rate | 1.04 |
 | at 0.3 | 1.14 |
+
+With real processes on one very busy host, 8 machines and 4 feeds, two runs each:
+
+| fault | longest wait at 3c5bf2ec, s | now |
+|---|---|---|
+| the head frozen, while 15% of first packets are dropped | 1.13; 2.14 | 0.95; 1.03 |
+| one path policed to 0.6 of its feed's rate, for 12 s | 4.45; 4.47 | **4.78; 4.64, and nothing was moved** |
+
+The changes were not measured apart.
+
+## Among busy machines it does not act
+
+In that last case the right machine was accused from 0.9 s on, and every accusation was dropped. No machine loses work for slowness while half of all have lately stood still for 40 ms, since machines on a starved host stand out in turn.
+The simulator's agents never stand still by themselves, so its tests had not shown that.
+
+On 499 real machines of 3 cores, no remedy for slowness fired either. One remote feed was up to 8.6 s late, for two minutes, and one whose sender was beside its head fell 10 s behind. The same rule is the likely cause, but that run did not record the agents' stalls.
+There is a second flaw. A pause is charged by a third of the limit at most, while the burst after it is credited in full, so a path that goes in long bursts may never be found.
+
+`experiments/failover/late-feeds.patch` is meant to mend all three, and is untested. With its part for bursts alone, `ASendersOwnMachineLosesItsWorkIfItsCardIsTheSlowOne` was left with a backlog, and we did not find out why.
+It waits until 2.5 s are lost, since among 499 a moved engine took 5 s to get back, and several feeds that were 1 to 3 s late made that up by themselves.
