@@ -70,6 +70,36 @@ A machine of 38 was frozen, and 420 connections were made. By their traffic: 124
 A machine now has at most two fetches under way from another, and the prober keeps those sources from one map to the next. Heads still dial every member anew in each epoch, and the prober then checks each.
 The aim is 228. Before those two changes, runs made from 106 to 522 for one fault, and after them one made 401 and 417. So they gained nothing that one run could show.
 
+Logging each dial by its caller showed more. Of 211 by the probers, 112 checked that a peer could still be dialled, just after something else had dialled it and been answered.
+Only a dial that has brought no answer is now checked. In one run each, on five busy cores, the checks fell to 52, and the connections that were left after a freeze from 361 to 286. **The aim of 228 is missed there.**
+The rest were about 80 from heads to members, 70 trunks, 60 for shards, 34 new probes and 24 for snapshots. A cell that is ready before its peer also dials it again every 5 ms, which that count does not show: 633 dials for one loss.
+
+A head could keep its members' connections from one epoch to the next, which would save 60. But while a successor is being written it needs both at once, so they would have to carry two epochs. That was not built.
+
+## After the verdict
+
+These are ms after the rewind was written, from six failovers at 20,000 rounds/s. The five cores were shared, at a load of 60 to 200, and the run was a second behind before any fault.
+
+| phase | ends at |
+|---|---|
+| the machines that take in orphans have ended their old cells | 1 to 25 |
+| the last of them has its snapshots | 31 to 174 |
+| its trunks are up | 151 to 202, where they were seen |
+| the output is past where it had been | 122 to 364 |
+
+A fetch of snapshots takes 2 to 5 ms, so the second phase was something else. Each old cell has 170 to 330 MB of history, and freeing it takes 30 ms of a core for each 256 MB.
+That fell to whichever loop or node let go last. A thread now does it, 0.4 s later.
+
+| the gap, in twelve failovers each, by turns | least | median | most | at most 250 |
+|---|---|---|---|---|
+| before | 161 | 310 | 397 | 3 |
+| freed later | 146 | 268 | 469 | 3 |
+
+In six of each before those, on a still busier host, the medians were 272 and 316, the other way round. So only the saving of CPU on that path is sure, and **250 ms is not reached on a busy host.**
+
+**Machines that take in orphans still go back with them.** A machine has one cell of a run, with one region and one trunk to each peer, so new nodes mean a new cell. A second cell beside the first would need trunks, reports and plans
+to name cells and not machines. Giving all orphans to one machine would send fewer nodes back, but double its load. Neither was built.
+
 ## What went wrong
 
 - With 200 MB states an agent held 2.8 GB, since the usable cut was kept on top of the pending ones. It now counts among them.
@@ -99,4 +129,5 @@ Two more cost only a retry or a record, and are caught by chosen faults in `conf
 
 - Held, safe and retained cuts are one kind of snapshot with different lifetimes, but a stretch's record is still taken, stored and copied apart. It carries fingerprints, and its stride is no power of two in stored runs.
 - Snapshots are still fetched on the coordinator's order, and not pushed. That makes a copy about two report periods later, and none is made while there is no coordinator.
+- The coordinator made its table of snapshots anew in each step, which was a quarter of its time among 499 machines. It now makes only the changes; the gain has not been measured.
 - One large state still makes cuts rare for its whole part.

@@ -60,6 +60,11 @@ The script itself did not stand in 30 runs of the old build, up to 14 at once on
 | Lend only once the logs have no room at all | It needs no margin. But a run that lives near a full disk would stop at every checkpoint. |
 | Each agent holds a margin of its own | 48 MiB for six, and the disk's free room would be nothing as a rule, which other programs feel. |
 
+## A guest beside one tight disk
+
+A guest's logs wait for room on each of their members, and only a member that was quite full was replaced. So one disk of six, with little more than the recording needs, stopped a guest for good.
+To a guest such a disk now counts as full, if two others have room, until it has gained two files' worth. Letting the guest fill it, as a feed does, would have taken the recording's room.
+
 ## What it costs
 
 A disk is full sooner, by up to four times the snapshots of one machine for each run, and by up to 8 MiB. A run whose checkpoint is over a quarter of its disks gets no room, and can still stand.
