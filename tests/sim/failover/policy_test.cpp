@@ -71,9 +71,12 @@ struct Policy : testing::TestWithParam<std::uint64_t> {
     if (is_sent) run_for(senders_late_by);
     for (LogId each = 0; is_sent && each < kFeeds; ++each) send(each);
     run_for(8s);
-    while (logs_on(head(feed)) < 4 || plan().machines[head(feed)].name == "m0" ||
-           plan().machines[head(feed)].name == "m1")
-      ++feed;
+    // The first head that is in four logs, or among many machines, in the most.
+    const auto worth = [&](LogId log) {
+      const std::string& name = plan().machines[head(log)].name;
+      return name == "m0" || name == "m1" ? 0 : std::min<std::ptrdiff_t>(logs_on(head(log)), 4);
+    };
+    for (LogId other = feed; other < kFeeds; ++other) feed = worth(other) > worth(feed) ? other : feed;
     victim = head(feed);
     longest_gap = {};
     paused.clear();
