@@ -158,6 +158,7 @@ void Replica::distrust(Rounds file, Rounds sound) {
   unproven.remove(sound);
   durable_.remove(unproven);
   decayed_.add(unproven);
+  unchecked_.erase(file.first);  // That round may be mended before it is sampled, and would hide a later loss.
 }
 
 std::vector<KeptFile> Replica::kept_files(Round from, std::size_t most) const {
@@ -173,7 +174,10 @@ std::vector<KeptFile> Replica::kept_files(Round from, std::size_t most) const {
 void Replica::note_size(const KeptFile& file, std::uint64_t size) {
   if (size >= file.expected.size || !durable_.overlaps(file.rounds)) return;  // Or it has been trimmed meanwhile.
   spdlog::warn("{} has been deleted or cut short", file.expected.name);
-  distrust(file.rounds, {file.rounds.first, file.rounds.first + size / format_.record_bytes()});
+  // With what has been written to it since it was listed.
+  const Rounds whole = files_.file_from(file.rounds.first);
+  distrust(whole.contains(file.rounds.first) ? whole : file.rounds,
+           {file.rounds.first, file.rounds.first + size / format_.record_bytes()});
 }
 
 void Replica::check_written_files() {

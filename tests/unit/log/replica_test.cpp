@@ -77,6 +77,25 @@ TEST(Replica, FindsItsRecordsAgainAfterARestartButDoesNotVouchForTheirEnd) {
   EXPECT_EQ(holder.replica->synced_end(), 0U);
 }
 
+TEST(Replica, ClaimsNothingThatWentIntoADeletedFileWhileItWasBeingMeasured) {
+  Holder holder;
+  holder.store({0, 3});
+  const KeptFile file = holder.replica->kept_files(0, 1).at(0);
+  holder.store({3, 5});
+  holder.begin_storing({5, 7});
+  holder.world.run_until([&] { return holder.replica->queued_bytes() == 0; }, holder.world.now() + 1s);
+  holder.replica->note_size(file, 0);
+  EXPECT_TRUE(holder.replica->durable().empty());
+
+  holder.world.run_for(1s);  // The last write was on its way to the same file.
+  holder.drive.plant(file.expected.name, "");
+  holder.store({0, 5});
+  holder.store({7, 9});
+  holder.replica->check_written_files();
+  holder.world.run_for(1s);
+  EXPECT_FALSE(holder.replica->durable().overlaps({5, 7}));
+}
+
 TEST(Replica, APowerCutKeepsWhatWasSyncedAndNoTornRecord) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Holder holder(seed);
