@@ -197,8 +197,11 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
     if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
     // A machine that is taken for dead may only have paused. It ends its receiver unless the plan has a place for it.
-    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && wants_one(feed) &&
-        !Receivers(plan, reports, feed).is_of_use(plan.reserve_of(feed)))
+    // But a reserve that has yet to find a new coordinator may have the only samples.
+    const MachineId reserve = plan.reserve_of(feed);
+    const bool is_unheard = reserve != kNoMachine && plan.machines[reserve].up && reports.latest(reserve) == nullptr;
+    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && wants_one(feed) && !is_unheard &&
+        !Receivers(plan, reports, feed).is_of_use(reserve))
       plan.reserves[feed] = tail.head();
   }
   if (plan.options.sources.empty() || reports.calling_roll()) return;
