@@ -40,10 +40,14 @@ or a machine that was away, bring the audit back, with its hold on trimming. An 
 
 ## With memory given back
 
-This is the start of a second run, on a later build and a host that was busier still. The median of minutes 16 to 25, and of the same minutes before:
+The second hour was on a later build, and a host that was busier still. All 7,200,000 rounds were right, through 25 rewinds, and no audit had to be repeated.
 
-| MB | before | after |
-|---|---|---|
-| memory of all machines | 590 | 397 |
-| the first coordinator's own | 139 | 83 |
-| the other spared agent's | 62 | 19 |
+| the median of each quarter | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| memory of all machines, MB | 378 | 394 | 379 | 381 |
+| the clients' | 13 | 19 | 19 | 19 |
+| descriptors | 548 | 538 | 542 | 548 |
+| threads | 170 | 182 | 180 | 189 |
+| disk, MB | 4,345 | 4,347 | 4,328 | 4,316 |
+| files | 2,357 | 2,451 | 2,461 | 2,501 |
+| tombstones | 7 | 22 | 37 | **52** |
