@@ -32,6 +32,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Background work gets what is left over](recovery/what-is-left-over.md)
 - [Checkpoints of a stage that has threads](recovery/stages-with-threads.md)
 - [A drain is a failure that still answers](recovery/drain-as-a-failure.md)
+- [A backlog in the way](recovery/a-backlog-in-the-way.md)
 - [A machine that has been released takes no work again](recovery/a-release-is-final.md)
 - [Partitions that leave the coordinator in touch](recovery/rifts-and-minorities.md)
 - [A hung disk is a machine that is down, unless all disks are slow](recovery/hung-disks.md)

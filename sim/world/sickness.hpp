@@ -13,6 +13,7 @@ namespace tidelock::sim {
 class Sickness {
  public:
   std::uint64_t card_bytes_per_second = 0;  // For all its connections together, in and out; 0 for no limit.
+  std::uint64_t port_bytes_per_second = 0;  // Likewise, for what it is sent.
   Duration delay{};                         // Of all that it sends.
   Duration report_delay{};                  // Of what it sends on the control lane.
   double loss = 0;                          // Of what it sends, which is sent again after a timeout.
@@ -29,6 +30,14 @@ class Sickness {
     return busy_.emplace_back(connection, end).second;
   }
 
+  // The same for the switch's port that leads to this computer. It has one queue, so a small message waits for all
+  // that came before it.
+  Time through_port(std::size_t bytes, Time start, Time now) {
+    if (port_bytes_per_second == 0) return start;
+    port_busy_until_ = std::max(port_busy_until_, now) + Duration(bytes * 1'000'000'000 / port_bytes_per_second);
+    return std::max(start, port_busy_until_);
+  }
+
   Duration draw_delay(Random& random) const { return delay + (loss > 0 && random.chance(loss) ? 200ms : 0ms); }
 
   Duration wait_for_disk(Time now) {
@@ -39,6 +48,7 @@ class Sickness {
 
  private:
   std::vector<std::pair<const void*, Time>> busy_;
+  Time port_busy_until_{};
   Time disk_busy_until_{};
 };
 

@@ -78,6 +78,8 @@ void Socket::enqueue(Packet packet) {
     if (&peer_->computer_ != &computer_)
       wire_busy_until_ = end->sickness.through_card(this, packet.size(), wire_busy_until_, world_.now());
   }
+  if (&peer_->computer_ != &computer_)
+    wire_busy_until_ = computer_.sickness.through_port(packet.size(), wire_busy_until_, world_.now());
   packet.arrival = wire_busy_until_ + weather.network.draw(world_.random());
   if (weather.lane_delay.contains(lane_)) packet.arrival += weather.lane_delay.at(lane_);
   if (&peer_->computer_ != &computer_) packet.arrival += peer_->computer_.sickness.draw_delay(world_.random());

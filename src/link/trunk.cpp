@@ -20,6 +20,9 @@ constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enoug
 constexpr std::size_t kCachedRingBytes = 4 * kMiB;  // A slot of a larger ring has left the cache by its next turn.
 constexpr Duration kTimerSlack = 2500us;
 constexpr double kShortestWindowS = 0.3;  // Far longer than a sound round trip.
+constexpr Duration kBacklogStep =
+    100ms;                        // Of the schedule. A network that is twice as fast queues it for half as long.
+constexpr int kLeastCatchUp = 3;  // Times the schedule's rate, however far away the peer is.
 
 // News of a slow node ends only by its age. Clocks add a tick at each hop, but here it waits for a message, and would
 // go round a corner turn for many seconds. With all of that wait it would not reach the far side.
@@ -69,6 +72,7 @@ void Trunk::attach(ConnectionPtr connection) {
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   heard_at_ = loop_.now();
   answered_ = false;
+  round_trip_.forget_least();
   announcement_sent_ = 0;
   for (End& end : ends_) {
     end.told = 0;
@@ -153,9 +157,16 @@ void Trunk::queue_frames(End& end) {
     body_.emplace_back(region_, slots);
     body_bytes_ += slots.size();
     end.told += count;
-    if (end.told == end.arrived + end.window) entries_.push_back({kWantsCredit});
+    if (end.told == end.window_end()) entries_.push_back({kWantsCredit});
     if (body_bytes_ >= kBatchBytes) send_queued();
   }
+  if (end.step && end.told >= end.ring.written()) end.step.reset();
+}
+
+// By the least round trip, since a longer one may be the backlog's own doing.
+Round Trunk::backlog_step() const {
+  const Duration time = std::max(kBacklogStep, kLeastCatchUp * round_trip_.least());
+  return static_cast<Round>(std::ceil(to_seconds(time) * timing_.rounds_per_s));
 }
 
 void Trunk::send_queued() {
@@ -222,6 +233,7 @@ bool Trunk::take_credit(End& end, const Entry& entry) {
     end.told = entry.round + entry.count;
   }
   well_formed(entry.round <= end.told, "credit for frames that were never sent");
+  if (end.credit ? end.step.has_value() : end.window != kNoWindow) end.step = backlog_step();
   end.credit = entry.round;
   end.arrived = entry.round + entry.count;
   ring.publish_read(std::max(entry.round, ring.read()), Beacon::unpack(entry.beacon));

@@ -10,7 +10,9 @@
 // at once.
 //
 // Hundreds of deep links may all have a backlog for one machine, and would queue seconds of it in the network, ahead of
-// that machine's pings and its feed. So among many trunks, only 3/8 of a lead is on its way at a time.
+// that machine's pings and its feed. So among many trunks, only 3/8 of a lead is on its way at a time. A new connection
+// begins with a whole link's backlog, and sends that in far smaller steps: see
+// journal/recovery/a-backlog-in-the-way.md.
 #pragma once
 
 #include "core/loop.hpp"
@@ -63,6 +65,8 @@ class Trunk {
   Task on_announcement;
 
  private:
+  static constexpr Round kNoWindow = UINT32_MAX;
+
   // For frames, `count` of them from `round` follow in the body. For a credit, `round` is the reader's, and it has
   // `count` more.
   struct Entry {
@@ -82,9 +86,11 @@ class Trunk {
     Round enough = 0;             // The count at which to send more.
     std::optional<Round> credit;  // The far reader's round, once it has spoken on this connection.
     Round arrived = 0;            // What it had then.
-    Round window = UINT32_MAX;    // The most that may be on its way.
+    Round window = kNoWindow;     // The most that may be on its way.
+    std::optional<Round> step;    // Less, until it has caught up on this connection.
 
-    Round sendable_end() const { return std::min(*credit + ring.place().bound(), arrived + window); }
+    Round window_end() const { return arrived + std::min(window, step.value_or(window)); }
+    Round sendable_end() const { return std::min(*credit + ring.place().bound(), window_end()); }
     Round count() const {
       if (!outbound) return ring.read();
       return credit ? std::min(ring.written(), sendable_end()) : 0;
@@ -97,6 +103,7 @@ class Trunk {
   };
 
   Round frames_to_gather(const End& end) const;
+  Round backlog_step() const;
   void set_gathering(Gathering gathering);
   void queue_credit(End& end);
   void queue_all_credit();

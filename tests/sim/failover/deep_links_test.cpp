@@ -93,8 +93,39 @@ TEST(DeepLinks, AMachineThatGoesBackIsSentOnlyPartOfItsBacklogInEachRoundTrip) {
   array.run_for(5s);
   array.world.fabric().on_delivery = nullptr;
   EXPECT_THAT(array.went_back, testing::ElementsAre("engine4", "feed4"));
-  EXPECT_EQ(most, kDelay * 3 / 8);
+  EXPECT_GE(most, kRate / 10);
+  EXPECT_LT(most, kRate / 5);  // An ordinary message.
   EXPECT_EQ(array.share_centred(), 1);
+}
+
+TEST(DeepLinks, TheBacklogOfAMachineThatGoesBackMakesNoLongQueueInFrontOfIt) {
+  constexpr int kWidth = 12;
+  constexpr int kFrameBytes = 256;
+  Array array(kWidth, {.clock = {.rate = kRate}}, {}, kFrameBytes);
+  array.run_for(3s);
+  Computer& victim = array.computer(4);
+  victim.sickness.port_bytes_per_second = static_cast<std::uint64_t>(2.5 * kRate * kWidth * kFrameBytes);
+  Duration longest_queue{};
+  array.cluster.node_process(2 + 2 * 4)->kill();
+  for (const Time end = array.world.now() + 3s; array.world.now() < end; array.run_for(5ms)) {
+    const Time now = array.world.now();
+    longest_queue = std::max(longest_queue, victim.sickness.through_port(0, now, now) - now);
+  }
+  EXPECT_LT(longest_queue / 1ms, 150);
+  EXPECT_EQ(array.cluster.plan().generation, 2U);
+  EXPECT_EQ(array.share_centred(), 1);
+}
+
+TEST(DeepLinks, AMachineThatGoesBackCatchesUpFromFarAway) {
+  Array array(12);
+  array.run_for(3s);
+  array.computer(4).sickness.delay = 150ms;
+  array.cluster.node_process(2 + 2 * 4)->kill();
+  array.run_for(6s);
+  const Round before = array.made;
+  array.run_for(4s);
+  EXPECT_GT(array.made - before, 3.9 * kRate);
+  EXPECT_EQ(array.cluster.plan().generation, 2U);
 }
 
 TEST(DeepLinks, ARewindReadsItsFeedsFromMemory) {
