@@ -99,15 +99,16 @@ class Nemesis:
         return self.rng.choice([self.coordinator(), *self.holders(self.rng.choice(self.graph.feeds))[:2],
                                 self.holders(self.rng.choice(list(self.graph.outputs)))[0]])
 
-    def order(self, *words):
-        """Runs an operator's command. It may be refused while machines look down, but must succeed in the end."""
+    def order(self, *words, needless=None):
+        """Runs an operator's command. It may be refused while machines look down, but must succeed in the end,
+        unless it is refused with the words `needless`."""
         self.announce(" ".join(words))
         deadline, outcome = time.time() + 2 * self.recorder.patience_s, "no answer"
         with suppress(subprocess.TimeoutExpired):
             while time.time() < deadline:
                 done = subprocess.run([*self.recorder.command(words[0]), *words[1:]], capture_output=True, text=True,
                                       timeout=deadline - time.time())
-                if done.returncode == 0:
+                if done.returncode == 0 or (done.returncode == 2 and needless and needless in done.stderr):
                     return
                 outcome = done.stderr
                 if done.returncode != 2 or "add one first" not in outcome:

@@ -20,7 +20,8 @@ def play(name, seed, options):
     began = time.time()
     done = subprocess.run([sys.executable, Path(__file__).with_name("nemesis.py"), name, "--seed", str(seed), "--rate",
                            str(options.rate), "--record", folder, "--program", options.records / "tidelock"],
-                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                          start_new_session=True)  # Linux shares the cores out by session, so none starves the others.
     folder.with_suffix(".txt").write_text(done.stdout)
     if done.returncode == 0:
         shutil.rmtree(folder)

@@ -103,10 +103,12 @@ def two_histories(n):
         with n.frozen(member):
             member.disk.take_copy()
         go_on(east, OTHER_VOICES)
+        east.announce("add a machine")  # Among five or more a feed needs three, and one is about to go.
+        (newcomer := n.lab.add_machine()).start()
         with east.killed(east.holders(east.graph.feeds[0])[0]):
             east.flows()
         east.flows()
-        east_away.enter_context(east.powerless(*halves[:3]))
+        east_away.enter_context(east.powerless(*halves[:3], newcomer))
         recorder.dismiss()
         with n.killed(member, why="put back the snapshot of"):
             member.disk.go_back_to_copy()

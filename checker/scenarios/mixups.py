@@ -5,6 +5,7 @@ import subprocess
 import time
 from contextlib import ExitStack, suppress
 
+from faults import entry
 from scenarios.storage import await_mending
 from scenarios.story import black_out, coded, scenario
 
@@ -42,6 +43,13 @@ def swapped_disks(n):
     swap_for_a_while(n, list(zip(everyone[::2], everyone[1::2])))
 
 
+def opened_on(n, machines):
+    """The feeds that are open with their head among these machines, and on more of them than may be lost."""
+    hidden = {machine.name for machine in machines}
+    return [feed["name"] for feed in n.status()["inputs"] if feed["open"] and feed["machines"][0] in hidden and
+            len(hidden.intersection(feed["machines"])) > (1 if len(n.lab.machines) < 5 else 2)]
+
+
 @coded(7)
 @scenario(machines=4)
 def empty_mounts(n):
@@ -57,9 +65,14 @@ def empty_mounts(n):
                 for machine in machines:
                     machine.disk.put_aside()
             time.sleep(6)
+            stranded = [] if everyone else opened_on(n, machines)
             with n.killed(*machines, why="mount the disks of"):
                 for machine in machines:
                     machine.disk.bring_back()
+            for feed in stranded:  # The others cannot know that nothing was acknowledged. The seal must lose nothing.
+                n.recorder.await_status(lambda status, feed=feed: not entry(status, feed)["open"] and
+                                        all(machine["up"] for machine in status["machines"]))
+                n.order("seal", feed, "--accept-loss")
             quiet.close()
             n.settle()
 

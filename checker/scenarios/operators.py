@@ -83,7 +83,7 @@ def drained(n):
 def seal_closed_feeds(n, status):
     for feed in status["inputs"]:
         if not feed["open"]:
-            n.order("seal", feed["name"], "--accept-loss")
+            n.order("seal", feed["name"], "--accept-loss", needless="needs no sealing")  # It may have opened since.
 
 
 @scenario(machines=4)
