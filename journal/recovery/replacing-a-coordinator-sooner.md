@@ -15,9 +15,19 @@ Seconds from the signal, in three runs.
 | The next in turn watches the pulse before the trunk is silent, and all ask etcd every 6 ms. These two were not measured apart. | 0.15; 0.12; 0.12 | 0.18; 0.15; 0.16 | 0.31; 0.31; 0.31 | 0.44; 0.39; 0.40 |
 | Those, and it takes over at once if its second dial is refused. | 0.02; 0.02; 0.01 | 0.06; 0.08; 0.05 | **0.18; 0.20; 0.16** | |
 
-## Why none is in
+The first two gain nothing for a kill. The third lets one machine that a firewall rejects depose a sound coordinator, so it was not taken. Commit 40bcf3a5 has all three as a patch.
 
-The first two gain nothing for a kill. The third meets the aim at this rate, but only where the process dies and its host goes on answering. It also lets one machine that a firewall rejects depose a sound coordinator, and it has not been through the simulator.
-At 20,000 rounds/s a killed agent took about 0.2 s to go, on a busy host, and its silence was noticed before its connections closed. So there it may gain nothing.
+## What was chosen
 
-All three are in `experiments/failover/quicker-takeover.patch`. **The aim is still missed when the coordinator's machine is lost.**
+A successor still needs both signs: no directive, and no pulse in etcd. But the two waits had been adding up, and the wrong machine was waiting.
+
+- **A pulse says when it was sent,** and an agent knows the coordinator's clock from its directives. If a graph waits and no pulse has been sent since the directives stopped, the patience runs from then, and not from the first look.
+- **Up to 20 machines ask etcd every 6 ms** for the first 0.35 s of such a wait, and at once when the connection closes.
+- **A watcher that misses the machine takes an eighth of its turn.** The next in turn often has no trunk to the coordinator, and so no reason to hurry. That is why the second design gained so little for a freeze.
+
+They were not measured apart. Milliseconds until the rewind was written:
+
+| | before | after |
+|---|---|---|
+| the simulator, nine moments in a pulse's period: killed | 128 to 149 | 64 to 80 |
+| the same: power cut | 503 to 525 | 158 to 178 |

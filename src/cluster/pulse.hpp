@@ -19,12 +19,18 @@ inline std::int64_t pulse_stamp(Incarnation coordinator, Time now) {
   return static_cast<std::int64_t>((coordinator << kPulseTimeBits | ms) & INT64_MAX);
 }
 
-// Whether it is that one, or a later one of the same coordinator.
-inline bool is_pulse_since(const Buffer& pulse, std::int64_t stamp) {
+// How long before that stamp it was sent. Nothing if it is another coordinator's.
+inline std::optional<Duration> pulse_age(const Buffer& pulse, std::int64_t stamp) {
   const std::string_view digits = pulse.text().substr(pulse.empty() ? 0 : 1);
   std::int64_t its = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), its);
-  return its >> kPulseTimeBits == stamp >> kPulseTimeBits && its >= stamp;
+  if (its >> kPulseTimeBits != stamp >> kPulseTimeBits) return std::nullopt;
+  return (stamp - its) * 1ms;
+}
+
+// Whether it is that one, or a later one of the same coordinator.
+inline bool is_pulse_since(const Buffer& pulse, std::int64_t stamp) {
+  return pulse_age(pulse, stamp).value_or(kNever) <= 0ms;
 }
 
 // To an agent's checkpoint lane, which is open to readers. It answers if it still follows that term, and has long been

@@ -50,6 +50,8 @@ Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, 
   }
 }
 
+void Fanout::connect() { std::ranges::for_each(links_, &MemberLink::connect); }
+
 Round Fanout::synced_end(std::size_t member) const {
   return member == 0 ? std::max(tail_.first, replica_.synced_end()) : links_[member - 1].synced_end();
 }

@@ -26,6 +26,7 @@ class Fanout {
   MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
   void add_member_lags(std::vector<MemberLag>& lags) const;
 
+  void connect();
   void append(const Buffer& frames);
   // How far w members have synced. For a tail, only those count whose disks say that it is the tail, or a recovery
   // might not hear of it.

@@ -1,5 +1,7 @@
 #include "log/head.hpp"
 
+#include <spdlog/spdlog.h>
+
 namespace tidelock {
 
 Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, Witness& witness,
@@ -11,7 +13,24 @@ Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replic
       furthest_read_(furthest_read),
       on_change_(std::move(on_change)),
       committed_(layout().tail.first),
-      tail_(open(layout().tail, replica)) {}
+      tail_(open(layout().tail, replica)) {
+  const std::vector<Segment>& sealed = layout().sealed;
+  if (sealed.empty() || sealed.back().holders.empty() || sealed.back().holders.front().machine == access.self) return;
+  takeover_ = {access.loop.now()};
+  tail_->connect();  // Or the handshakes would wait behind all that the writer has kept.
+}
+
+void Head::note_writer() {
+  if (takeover_ && !takeover_->writer_came_at) takeover_->writer_came_at = access_.loop.now();
+}
+
+void Head::note_first_commit(Time appended_at) {
+  const Takeover takeover = *std::exchange(takeover_, std::nullopt);
+  const auto ms_to = [&](Time time) { return (time - takeover.opened_at) / 1ms; };
+  spdlog::info("{} has moved here: its writer came after {} ms, new rounds after {}, and their commit after {}",
+               layout().title(), ms_to(takeover.writer_came_at.value_or(appended_at)), ms_to(appended_at),
+               ms_to(access_.loop.now()));
+}
 
 std::unique_ptr<Fanout> Head::open(const Tail& tail, Replica& replica) const {
   return std::make_unique<Fanout>(access_, tuning_, log_, tail, replica, witness_, committed_, furthest_read_,
@@ -53,6 +72,7 @@ void Head::commit(LatencyHistogram& latency) {
   uncommitted_flags_.remove({0, committed_});
   for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed_; uncommitted_.pop_front()) {
     const auto& [rounds, time] = uncommitted_.front();
+    if (takeover_) note_first_commit(time);
     latency.add(access_.loop.now() - time, rounds.end - rounds.first);
   }
 }

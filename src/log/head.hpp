@@ -31,6 +31,7 @@ class Head {
   Round heard() const { return heard_; }
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
+  void note_writer();
   void append(const Buffer& frames);
   void note_flagged(const RoundSet& rounds) { uncommitted_flags_.add(rounds); }
   Round flagged() const { return flagged_; }  // How many of those it has committed in this epoch.
@@ -65,6 +66,13 @@ class Head {
     Time time{};
   };
 
+  // Until the first commit of a head that follows another machine.
+  struct Takeover {
+    Time opened_at{};
+    std::optional<Time> writer_came_at;
+  };
+
+  void note_first_commit(Time appended_at);
   bool is_at_limit() const { return end() >= limit_; }
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   std::unique_ptr<Fanout> open(const Tail& tail, Replica& replica) const;
@@ -83,6 +91,7 @@ class Head {
   Round flagged_ = 0;
   std::uint64_t probes_ = 0;
   std::deque<Arrival> uncommitted_;
+  std::optional<Takeover> takeover_;
   std::unique_ptr<Fanout> tail_;
   std::unique_ptr<Fanout> successor_;
 };

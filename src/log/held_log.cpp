@@ -226,6 +226,7 @@ void HeldLog::tick() {
 
 void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
   if (!head_ || head_->epoch() < expect<Append>(first).epoch) return;
+  head_->note_writer();
   const auto own_copy = [this](Epoch epoch) {
     const Segment* segment = layout().find_segment(epoch);
     return segment != nullptr && segment->is_held_by(host_.access.self) ? replica({epoch, kWhole}) : nullptr;

@@ -19,6 +19,7 @@ class MemberLink {
   std::uint64_t probe_answered() const { return answer_.probe; }
   Round witnessed() const { return answer_.witnessed; }
 
+  void connect();  // Otherwise it does when it first has something to send.
   void send_records(const Frames& batch);
   void send_probe(std::uint64_t probe);
   void ask_to_witness(Round end);
@@ -30,7 +31,6 @@ class MemberLink {
     return !unsynced_.empty() || answer_.probe < opening_.probe || answer_.witnessed < opening_.witness;
   }
   void tick();
-  void connect();
   void replicate(Round first, Buffers records);
   void receive(const Message& message);
 

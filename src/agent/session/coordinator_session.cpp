@@ -4,6 +4,7 @@
 
 #include "cluster/grace.hpp"
 #include "cluster/patch.hpp"
+#include "cluster/pulse.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -15,6 +16,8 @@ constexpr Duration kUnaskedPatience = 1500ms;
 constexpr Duration kTurnLength = 150ms;
 constexpr int kFirstTurns = 8;            // The rest follow each other closely.
 constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
+constexpr Duration kQuickPoll = 6ms;      // For those, while a graph waits and a successor is due.
+constexpr int kTurnsOfWitnesses = 8;      // In one turn of the others.
 constexpr Duration kRedial = 2s;
 constexpr std::size_t kMostQueuedBytes = 16 * kKiB;  // Room for a few that are made in one turn of the loop.
 constexpr int kLongestRestPeriods = 12;              // Less than a new coordinator waits for the next machine to call.
@@ -82,7 +85,7 @@ void CoordinatorSession::connect() {
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
     if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
-    hung_up_ = true;
+    if (!std::exchange(hung_up_, true)) loop_.post(life_.guard([this] { poll_if_out_of_touch(); }));
     connection_.reset();
   };
 }
@@ -99,10 +102,20 @@ void CoordinatorSession::tick() {
     connect();
   }
   report(false);
+  poll_if_out_of_touch();
+}
+
+void CoordinatorSession::poll_if_out_of_touch() {
+  const Time now = loop_.now();
+  const Duration period = follower_.map().report_period();
   const bool in_touch = followed_ != 0 && coordinator_has_store_ &&
                         now - heard_at_ < (patience() < kPulsePatience ? period : 4 * period + grace() / 4);
-  if (in_touch) pulse_.reset();
-  if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
+  if (in_touch) return pulse_.reset();
+  if (followed_ == self_.incarnation) return;
+  if (!polling_ && now >= std::max(poll_at_, rest_until_)) poll_map();
+  if (std::max(patience(), now - heard_at_) >= kPulsePatience || follower_.map().machines.size() > kFewMachines) return;
+  quick_poll_.renew();
+  loop_.after(kQuickPoll, quick_poll_.guard([this] { poll_if_out_of_touch(); }));
 }
 
 void CoordinatorSession::report_now() {
@@ -166,7 +179,7 @@ void CoordinatorSession::send_offer(const PlanOffer& offer) {
 Duration CoordinatorSession::grace() const { return grace_for_logs(follower_.map()); }
 
 // Machines take turns to step in, so that they do not all write to etcd at once. Those in the coordinator's rack come
-// last, since they may have gone with it.
+// last, since they may have gone with it. The few that watch its machine, and miss it, follow each other closely.
 Duration CoordinatorSession::turn() const {
   const ClusterMap& map = follower_.map();
   const auto is_beside_it = [&](const Machine& machine) {
@@ -179,6 +192,8 @@ Duration CoordinatorSession::turn() const {
     const bool goes_first = is_beside_it(machine) == is_beside_it(self_) ? is_earlier : is_beside_it(self_);
     rank += goes_first && machine.up && machine.name != map.coordinator.name ? 1 : 0;
   }
+  if (trunk_ && trunk_->watched && trunk_->silent && patience() < kPulsePatience)
+    return std::min(rank, kFirstTurns) * kTurnLength / kTurnsOfWitnesses;
   return std::min(rank, kFirstTurns) * kTurnLength + std::max(rank - kFirstTurns, 0) * 5ms;
 }
 
@@ -235,13 +250,25 @@ Duration CoordinatorSession::patience() const {
   return std::max(hung_up_ ? 0ms : hidden_, trunk_ && trunk_->silent ? std::min(tolerance_, most) : most);
 }
 
+// A pulse counts as new when it is first seen. But if a graph waits, and none has been sent since the coordinator fell
+// silent here, the time before this agent began to look counts too.
+Time CoordinatorSession::silent_since(const Buffer& pulse) const {
+  const Time now = loop_.now();
+  if (!clock_lead_ || patience() >= kPulsePatience || now - store_stalled_at_ < kRedial) return now;
+  const std::optional<Duration> age = pulse_age(pulse, pulse_stamp(followed_, now + *clock_lead_));
+  if (!age) return now;
+  const Time sent_at = now - static_cast<std::int32_t>(*age / 1ms) * 1ms;  // A directive has only so much of the clock.
+  if (sent_at > heard_at_ + follower_.map().report_period()) return now;
+  return std::min(now, std::max(sent_at, heard_at_) + turn());
+}
+
 void CoordinatorSession::poll_pulse() {
   polling_ = true;
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
     polling_ = false;
     if (!stored) return pulse_.reset();
     if (!is_store_live_ && pulse_ && pulse_->first != stored->revision) return connect_afresh();
-    if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
+    if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, silent_since(stored->value)};
     // One that has not been asked cannot answer, and unless it has hung up, it may only be that etcd is slow.
     const Duration more = is_store_live_ ? 0ms : turn() + (hung_up_ ? 0ms : kUnaskedPatience);
     if (asked_at - pulse_->second >= patience() + more) take_over();

@@ -33,6 +33,7 @@ class CoordinatorSession {
 
  private:
   void tick();
+  void poll_if_out_of_touch();
   void connect();
   void report(bool urgent);
   void receive(const Message& message);
@@ -42,6 +43,7 @@ class CoordinatorSession {
   Duration rest_after(Duration poll) const;
   void poll_map();
   Duration patience() const;
+  Time silent_since(const Buffer& pulse) const;
   void poll_pulse();
   void connect_afresh();
   void take_over();
@@ -79,6 +81,7 @@ class CoordinatorSession {
   std::optional<std::pair<Revision, Time>> pulse_;  // The last seen, and since when.
   Ticker ticker_;
   std::optional<Duration> clock_lead_;  // Of the coordinator's over this machine's, less a directive's time on its way.
+  Lifetime quick_poll_;
   Lifetime life_;
 };
 

@@ -16,6 +16,7 @@ constexpr Duration kFullDiskMemory = 3s;
 constexpr Duration kLeastLateness = 90ms;
 constexpr Duration kLatenessPerMachine = 4ms;  // Among many, some machine or other often stands still for a moment.
 constexpr Duration kMostLateness = 475ms;
+constexpr std::ptrdiff_t kLeastExposed = 64;  // A shorter stumble than so many are allowed costs less than a move.
 constexpr Duration kPatienceIfHeardByPeers = 2s;
 constexpr int kWitnessesAgainstReports = 3;
 constexpr Duration kLongRoundTrip = 1s;
@@ -237,20 +238,34 @@ void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
 }
 
 // On a starved host all are late now and then, and it means nothing.
-Duration FailureDetector::tolerance() const {
-  return grace_ + std::max({kLeastLateness, std::min(kMostLateness, kLatenessPerMachine * std::ssize(by_id_)),
+Duration FailureDetector::tolerance_among(std::ptrdiff_t machines) const {
+  return grace_ + std::max({kLeastLateness, std::min(kMostLateness, kLatenessPerMachine * machines),
                             from_seconds(2 * jitter_s_)});
+}
+
+Duration FailureDetector::tolerance() const { return tolerance_among(std::ssize(by_id_)); }
+
+// For a machine that no deep link hides. It takes the stumble of one such to make a wrong guess, so the rest do not
+// count.
+Duration FailureDetector::tolerance_if_exposed() const {
+  const auto has_nodes = [](const auto& run) { return !run.second.nodes.empty(); };
+  const auto is_exposed = [&](const Member* member) {
+    return member != nullptr && member->hidden < kMostLateness && std::ranges::any_of(member->report.runs, has_nodes);
+  };
+  return std::min(tolerance(), tolerance_among(std::max(kLeastExposed, std::ranges::count_if(by_id_, is_exposed))));
 }
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if its watchers miss it. If they are several, that is so even if its reports do get through.
 void FailureDetector::hear_witnesses() {
+  const Duration if_overdue = tolerance_if_exposed();
   const auto is_overdue = [&](MachineId id) {
-    return loop_.now() - by_id_[id]->heard_at > std::max(lateness_limit(), by_id_[id]->hidden);
+    return loop_.now() - by_id_[id]->heard_at > std::max(report_period_ + if_overdue, by_id_[id]->hidden);
   };
   const auto patience = [&, least = tolerance()](MachineId id) {
     if (!is_alive(id)) return least;
-    return std::max(least, by_id_[id]->hidden) + (is_overdue(id) ? 0ms : grace_for_peers(by_id_.size()));
+    if (is_overdue(id)) return std::max(if_overdue, by_id_[id]->hidden);
+    return std::max(least, by_id_[id]->hidden) + grace_for_peers(by_id_.size());
   };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
@@ -259,12 +274,15 @@ void FailureDetector::hear_witnesses() {
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id)) continue;
     late += is_overdue(id) ? 1 : 0;
+    const Duration own_stall = by_id_[id]->report.stall_ms * 1ms;  // It heard nobody then.
     for (const auto& [run, share] : by_id_[id]->report.runs) {
       const auto misses = [&](const TrunkLag& trunk) {
-        return trunk.silent && trunk.round_trip_us * 1us > patience(trunk.peer);
+        return trunk.silent && trunk.round_trip_us * 1us - own_stall > patience(trunk.peer);
       };
       const auto is_deaf_to = [&](const TrunkLag& trunk) {
-        return trunk.silent && trunk.round_trip_us * 1us > patience(id);
+        const bool is_known = trunk.peer < by_id_.size() && is_alive(trunk.peer);
+        const Duration usual = is_known ? by_id_[trunk.peer]->hidden / 8 : 0ms;  // It speaks only so often.
+        return trunk.silent && trunk.round_trip_us * 1us - own_stall > patience(id) + usual;
       };
       if (is_overdue(id)) continue;
       std::vector<TrunkLag> watched;

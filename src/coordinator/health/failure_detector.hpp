@@ -101,6 +101,8 @@ class FailureDetector {
   bool is_returning(MachineId id, const ClusterRecord& cluster) const;
   void watch_predecessor(const ClusterRecord& cluster);
   void weigh_lateness(const ClusterRecord& cluster);
+  Duration tolerance_among(std::ptrdiff_t machines) const;
+  Duration tolerance_if_exposed() const;
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;

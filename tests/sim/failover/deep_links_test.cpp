@@ -45,6 +45,25 @@ TEST(DeepLinks, NothingHidesTheMachineOfTheOutputSoItsWatchersAreHeededAtOnce) {
   EXPECT_LT(array.time_to_rewind() / 1ms, 200);
 }
 
+TEST(DeepLinks, TheMachineOfTheOutputIsNotWaitedForLongerBecauseManyOthersAreHidden) {
+  Array array(8);
+  array.cluster.add_machines(120);
+  array.run_for(1s);
+  array.computer(1).cut_power();
+  EXPECT_LT(array.time_to_rewind() / 1ms, 400);
+}
+
+TEST(DeepLinks, WatchersThatStoodStillThemselvesDoNotBlameTheMachineOfTheOutput) {
+  Array array(12);
+  for (int stumble = 0; stumble < 10; ++stumble) {
+    for (SimMachine& machine : array.cluster.machines()) machine.computer().pause_all();
+    array.run_for(80ms);
+    for (SimMachine& machine : array.cluster.machines()) machine.computer().resume_all();
+    array.run_for(523ms);
+  }
+  EXPECT_EQ(array.cluster.plan().generation, 1U);
+}
+
 TEST(DeepLinks, APairThatSharesOnlyAnUnwatchedTrunkIsFoundToBeCutOff) {
   Array array(30);
   const Plan& plan = array.cluster.plan();
