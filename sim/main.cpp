@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "cli/command_line.hpp"
+#include "confined/trial.hpp"
 #include "core/codec.hpp"
 #include "guests/trial.hpp"
 #include "operators/trial.hpp"
@@ -26,6 +27,7 @@ struct Options {
   bool sources = false;
   bool racks = false;
   bool guests = false;
+  bool confined = false;
   bool verbose = false;
 };
 
@@ -47,6 +49,7 @@ struct Board {
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
   if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose).violation;
   if (options.guests) return run_guests_trial(seed, tally, options.verbose).violation;
+  if (options.confined) return run_confined_trial(seed, tally, options.verbose).violation;
   if (options.sources) return run_sources_trial(seed, tally, options.verbose).violation;
   if (options.analysts) return run_analysts_trial(seed, tally, options.verbose).violation;
   if (options.operators) return run_operators_trial(seed, options.shifts, tally, options.verbose).violation;
@@ -115,6 +118,7 @@ int main(int argc, char** argv) {
   app.add_flag("--sources", options.sources, "Have the cluster start sources, and senders draw heads");
   app.add_flag("--racks", options.racks, "Put the machines of every seed in racks, which fail as a whole");
   app.add_flag("--guests", options.guests, "Run a recording, and guests that follow its feeds");
+  app.add_flag("--confined", options.confined, "Strike a wide graph in fair weather; no sound node may go back");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

@@ -78,7 +78,8 @@ BUGS = {
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take a cell that was replaced for its successor": (
-        "link/relay.cpp", " && hello.from_cell == job.cells.at(hello.from)", ""),
+        "link/relay.cpp", "trunks.find({hello.from, hello.from_cell})",
+        "std::ranges::find(trunks, hello.from, [](const auto& each) { return each.first.machine; })"),
     "leave a zombie its nodes": (
         "coordinator/nodes/restarts.cpp", "is_overloaded || !plan.machines[now].up ||", "is_overloaded ||"),
     "never take back a machine that was falsely suspected": (
@@ -92,7 +93,7 @@ BUGS = {
     "send a restarted reader more than its bound": (
         "link/trunk.cpp", "end.credit = entry.round;", "end.credit = std::max(entry.round, ring.read());"),
     "keep a cell whose nodes have changed": (
-        "coordinator/nodes/survivors.cpp", "placement[node] != plan.placement[node]", "false"),
+        "coordinator/nodes/survivors.cpp", " && placement[node] == plan.placement[node]", ""),
     "start a cell beyond the output that it has saved": (
         "coordinator/nodes/survivors.cpp", "std::ranges::all_of(spec.outputs, is_saved) && ", ""),
     "let a restarted writer outrun a reader that is behind": (
@@ -102,7 +103,7 @@ BUGS = {
     "read a closed feed beyond its commit mark": (
         "coordinator/runs/open_run.cpp", "std::max(ends[feed], holding->committed)", "std::max(ends[feed], holding->synced_end)"),
     "forget that a cell broke as it was kept": (
-        "agent/cell/runner.cpp", "!data_path_ || broken_ >= began_", "!data_path_"),
+        "agent/cell/runner.cpp", "!cells_.at(began).is_sound()", "!cells_.at(began).path"),
 }
 
 # These can show only on crowded machines, so only such runs are tried.
@@ -241,10 +242,21 @@ GUESTS_BUGS = {
         "if (other.options.guest && other.under_way()) held.add({0, kForever});"),
 }
 
+CONFINED_BUGS = {
+    "a machine goes back with the nodes that it takes in": (
+        "coordinator/nodes/survivors.cpp", "beside[cell.machine].push_back(cell);", "end(cell);"),
+    "a node's death ends every cell of its machine": (
+        "coordinator/runs/run_steering.cpp", "plan.end_cells(id, report->sound_cells)", "plan.end_cells(id)"),
+    "cells pile up": (
+        "coordinator/nodes/survivors.cpp", "cells.size() >= kMostCells", "cells.size() > kMostCells"),
+    "the oldest cell makes room for a new one": (
+        "coordinator/nodes/survivors.cpp", "std::span(cells).subspan(1)", "std::span(cells).first(1)"),
+}
+
 # By the simulator's option for the trials that can show them.
 KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS,
          "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS, "--sources": SOURCES_BUGS,
-         "--racks": RACKS_BUGS, "--guests": GUESTS_BUGS}
+         "--racks": RACKS_BUGS, "--guests": GUESTS_BUGS, "--confined": CONFINED_BUGS}
 
 
 def misfits(root=ROOT):

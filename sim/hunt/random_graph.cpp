@@ -17,6 +17,8 @@ class GraphWriter {
   }
   std::string text() const { return text_; }
 
+  void widen() { add_part(random_.between(machines_, 4 * std::uint64_t{machines_})); }
+
   void add_crowd() {
     const std::size_t small = nodes_.size();
     const std::uint64_t homes = random_.between(1, 2);
@@ -124,6 +126,12 @@ class GraphWriter {
 
 std::string draw_small_graph(Random& random, std::uint32_t machines, std::uint64_t most_frame_bytes) {
   return GraphWriter(random, machines, most_frame_bytes).text();
+}
+
+std::string draw_wide_graph(Random& random, std::uint32_t machines) {
+  GraphWriter writer(random, machines, 32);
+  writer.widen();
+  return writer.text();
 }
 
 std::string draw_crowded_graph(Random& random, std::uint32_t machines, std::uint64_t most_frame_bytes) {

@@ -10,7 +10,11 @@ namespace tidelock::sim {
 // Up to six nodes, with cycles, self-links and parallel links, and sometimes in unconnected parts.
 std::string draw_small_graph(Random& random, std::uint32_t machines, std::uint64_t most_frame_bytes);
 
-// The same, fed by dozens of nodes in trees on one or two machines. Most trees make branches (agent/cell/crowding.hpp).
+// The same, and a part of one to four nodes for each machine.
+std::string draw_wide_graph(Random& random, std::uint32_t machines);
+
+// A small one, fed by dozens of nodes in trees on one or two machines. Most trees make branches
+// (agent/cell/crowding.hpp).
 std::string draw_crowded_graph(Random& random, std::uint32_t machines, std::uint64_t most_frame_bytes);
 
 }  // namespace tidelock::sim

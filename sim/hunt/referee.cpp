@@ -79,7 +79,7 @@ void Referee::note_generation() {
   const Plan& plan = cluster_.plan();
   for (NodeId node = 0; node < executions_.size(); ++node) {
     const Execution fresh{shape_.round_at(node, plan.cuts[shape_.part[node]])};
-    executions_[node].try_emplace(plan.cell_of(plan.placement[node]), fresh).first->second.last = plan.generation;
+    executions_[node].try_emplace(plan.cell_with(node).began, fresh).first->second.last = plan.generation;
   }
 }
 

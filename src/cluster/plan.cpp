@@ -38,10 +38,19 @@ bool Plan::has_kept_cells() const {
   return std::ranges::any_of(cells, [&](Generation cell) { return cell != 0 && (halted || cell != generation); });
 }
 
-void Plan::end_cell(MachineId id) {
-  cells.resize(machines.size(), halted ? 0 : generation);
-  cells.at(id) = 0;
+void Plan::end_cell(CellId cell) {
+  if (cells.size() != placement.size()) cells.assign(placement.size(), halted ? 0 : generation);
+  for (NodeId node = 0; node < cells.size(); ++node) {
+    if (cell_with(node) == cell) cells[node] = 0;
+  }
   halted = true;
+}
+
+void Plan::end_cells(MachineId id, std::span<const Generation> spared) {
+  for (NodeId node = 0; node < placement.size(); ++node) {
+    const CellId cell = cell_with(node);
+    if (cell.machine == id && cell.began != 0 && std::ranges::count(spared, cell.began) == 0) end_cell(cell);
+  }
 }
 
 Plan Plan::tombstone(std::uint64_t order) const {

@@ -141,7 +141,7 @@ struct Plan : Directory {
   std::map<LogId, std::string> source_notes;  // What the source at a feed's head last left for its successors.
   std::vector<std::uint16_t> patience_ms;     // By machine, in this generation; see patience_with().
   std::map<NodeId, Sequence> moved_in;        // Of the plan that last gave it another machine, if any has.
-  std::vector<Generation> cells;              // By machine; see cell_of().
+  std::vector<Generation> cells;              // By node; see cell_with().
   std::vector<Round> passed;                  // By part: no later than `cuts`, and the new cells' readers are past it.
   std::set<NodeId> displaced;                 // A fault sent them from home, and they return only if that gains.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
@@ -189,14 +189,17 @@ struct Plan : Directory {
     ++orders;
     for (LogLayout& log : logs) log.owed_end = 0;
   }
-  // A machine's nodes are its cell, and start and stop together. It is named by the generation in which it began, and
-  // lives on through those that do not concern it. 0 once it is over.
-  Generation cell_of(MachineId id) const { return id < cells.size() ? cells[id] : halted ? 0 : generation; }
+  // A cell lives on through the generations that do not concern it. Once it is over, it began in 0.
+  CellId cell_with(NodeId node) const {
+    return {placement[node], cells.size() == placement.size() ? cells[node] : halted ? 0 : generation};
+  }
+  bool starts_anew(NodeId node) const { return cell_with(node).began == generation; }
   bool has_kept_cells() const;
   // Otherwise all go back together: a barrier counts every node, and the rest have no reader who waits for each round.
   bool confines_failures() const { return !ended() && !options.rerun && options.clock.pacing != Pacing::barrier; }
-  // Both ask for a new generation. The first ends one cell, and the second all.
-  void end_cell(MachineId id);
+  // All three ask for a new generation. They end one cell, a machine's but for those that began in `spared`, and all.
+  void end_cell(CellId cell);
+  void end_cells(MachineId id, std::span<const Generation> spared = {});
   void halt() { halted = true, cells.clear(); }
   // Ends the graph. Input cannot be had again, so feeds that are being logged go on.
   void fail(std::string reason);

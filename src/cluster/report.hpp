@@ -25,7 +25,7 @@ struct ScheduleReport {
 
 // A machine's share of one run, once it has looked at what its disk holds of it.
 struct RunReport {
-  Generation started = 0;        // The last that its cell began in, or went on into.
+  Generation started = 0;        // The last in which all its cells have begun.
   Generation broken = 0;         // The last in which it lost a node.
   std::string shortage;          // What it could not get for its nodes, such as memory or descriptors.
   std::string failure;           // Why the run cannot go on.
@@ -57,10 +57,11 @@ struct RunReport {
   std::vector<Round> history_from;       // As `nodes`, if they run: the first cut that their readers could start from.
   std::vector<Round> received_to;        // And the last that their writers could.
   std::uint64_t history_bytes = 0;
+  std::vector<Generation> sound_cells;  // In which those began that can go on.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes)
+            history_from, received_to, history_bytes, sound_cells)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

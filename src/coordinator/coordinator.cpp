@@ -199,7 +199,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
   if (holds_trims_ && !holds_trims_()) holds_trims_ = nullptr;
   for (auto& [id, plan] : next.runs) {
     for (const MachineId machine : lost) {
-      if (plan.computes() && std::ranges::count(plan.placement, machine) > 0) plan.end_cell(machine);
+      if (plan.computes()) plan.end_cells(machine);
     }
   }
   RoomClaims claims;

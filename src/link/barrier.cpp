@@ -2,7 +2,7 @@
 
 namespace tidelock {
 
-void pass_barrier(const RelayJob& job, std::map<MachineId, Trunk>& trunks) {
+void pass_barrier(const RelayJob& job, std::map<CellId, Trunk>& trunks) {
   Region& region = *job.region;
   Round least = kForever;
   for (BellId node = 0; node < job.node_count; ++node) {
@@ -12,7 +12,7 @@ void pass_barrier(const RelayJob& job, std::map<MachineId, Trunk>& trunks) {
     for (const auto& [peer, trunk] : trunks) least = std::min(least, trunk.peer_announced());
     for (auto& [peer, trunk] : trunks) trunk.announce(least);
   } else {
-    Trunk& root = trunks.at(job.barrier_root);
+    Trunk& root = trunks.at({job.barrier_root, job.generation});
     root.announce(least);
     least = root.peer_announced();
   }

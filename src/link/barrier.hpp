@@ -7,6 +7,6 @@
 namespace tidelock {
 
 // Opens this machine's gate as far as the last announcements allow, and makes the next ones.
-void pass_barrier(const RelayJob& job, std::map<MachineId, Trunk>& trunks);
+void pass_barrier(const RelayJob& job, std::map<CellId, Trunk>& trunks);
 
 }  // namespace tidelock

@@ -19,14 +19,14 @@ constexpr std::size_t kManyTrunks = 8;
 Trunk::Timing timing_for(const RelayJob& job, MachineId peer) {
   constexpr int kShares = 16;
   const bool watches = std::ranges::count(job.watchers, peer) > 0;
-  return {job.rounds_per_s, std::min(kHoldPerTrunk * std::ssize(job.peers), kUnwatchedSilence * 3 / 4),
+  return {job.rounds_per_s, std::min(kHoldPerTrunk * std::ssize(job.cells), kUnwatchedSilence * 3 / 4),
           watches ? job.watch_period : kUnwatchedSilence, (1.0 + (job.self + peer) % kShares) / kShares,
           job.peers.size() >= kManyTrunks};
 }
 
 // The later cell does, since the other is ready for it.
-bool dials(const RelayJob& job, MachineId peer) {
-  return job.generation == job.cells.at(peer) ? job.self < peer : job.generation > job.cells.at(peer);
+bool dials(const RelayJob& job, CellId peer) {
+  return job.generation == peer.began ? job.self < peer.machine : job.generation > peer.began;
 }
 
 }  // namespace
@@ -42,15 +42,14 @@ Relay::Relay(Loop& loop, Network& network)
 Relay::~Relay() { network_.serve(Lane::frames, nullptr); }
 
 void Relay::start(RelayJob job) {
-  if (runs_.contains(job.run) && runs_.at(job.run).job.region != job.region) runs_.erase(job.run);
+  const std::pair key(job.run, job.generation);
+  if (cells_.contains(key) && cells_.at(key).job.region != job.region) cells_.erase(key);
   if (!job.region) return;
-  Work& work = runs_[job.run];
-  std::erase_if(work.trunks, [&](const auto& trunk) {
-    return !job.cells.contains(trunk.first) || job.cells.at(trunk.first) != work.job.cells.at(trunk.first);
-  });
+  Work& work = cells_[key];
+  std::erase_if(work.trunks, [&](const auto& trunk) { return !job.cells.contains(trunk.first); });
   work.job = std::move(job);
-  std::set<MachineId> fresh;
-  for (const auto& [peer, machine] : work.job.peers) {
+  std::set<CellId> fresh;
+  for (const CellId peer : work.job.cells) {
     if (work.trunks.contains(peer)) continue;
     fresh.insert(peer);
     TrunkGauge* gauge = work.job.gauges.contains(peer) ? work.job.gauges.at(peer).get() : nullptr;
@@ -61,7 +60,7 @@ void Relay::start(RelayJob job) {
   for (const Crossing& crossing : work.job.crossings) {
     if (fresh.contains(crossing.peer)) work.trunks.at(crossing.peer).add(crossing);
   }
-  for (auto& [peer, trunk] : work.trunks) trunk.set_timing(timing_for(work.job, peer));
+  for (auto& [peer, trunk] : work.trunks) trunk.set_timing(timing_for(work.job, peer.machine));
   keep_connected();
   flush(work);
 }
@@ -69,15 +68,15 @@ void Relay::start(RelayJob job) {
 void Relay::keep_connected() {
   const Time now = loop_.now();
   bool settled = true;
-  for (auto& [run, work] : runs_) {
+  for (auto& [key, work] : cells_) {
     const RelayJob& job = work.job;
     for (auto& [peer, trunk] : work.trunks) {
       const bool is_silent = trunk.connected() && now - trunk.heard_at() > kPatience * (1 << trunk.silences);
       if (dials(job, peer) && (!trunk.connected() || is_silent)) {
         if (is_silent) trunk.silences = std::min(trunk.silences + 1, kMostDoublings);
-        ConnectionPtr connection = network_.dial(job.peers.at(peer).address, Lane::frames);
-        send(*connection,
-             TrunkHello{run, job.generation, job.self, job.peers.at(peer).incarnation, job.era, job.cells.at(peer)});
+        const Machine& machine = job.peers.at(peer.machine);
+        ConnectionPtr connection = network_.dial(machine.address, Lane::frames);
+        send(*connection, TrunkHello{job.run, job.generation, job.self, machine.incarnation, job.era, peer.began});
         trunk.attach(std::move(connection));
       }
       settled &= trunk.answered();
@@ -91,17 +90,16 @@ void Relay::greet(Caller& caller, const Message& message) {
   const auto hello = expect<TrunkHello>(message);
   ConnectionPtr connection = std::move(caller.connection);
   callers_.close(caller);
-  if (!runs_.contains(hello.run)) return;
-  auto& [job, trunks] = runs_.at(hello.run);
-  const bool current = hello.era == job.era && hello.to_cell == job.generation && hello.to == job.incarnation;
-  const bool is_expected = trunks.contains(hello.from) && hello.from_cell == job.cells.at(hello.from);
-  if (current && is_expected && connection->may_write()) {
-    trunks.at(hello.from).attach(std::move(connection));
-  }
+  const auto called = cells_.find({hello.run, hello.to_cell});
+  if (called == cells_.end()) return;
+  auto& [job, trunks] = called->second;
+  const auto trunk = trunks.find({hello.from, hello.from_cell});
+  if (hello.era == job.era && hello.to == job.incarnation && trunk != trunks.end() && connection->may_write())
+    trunk->second.attach(std::move(connection));
 }
 
 void Relay::on_bell() {
-  for (auto& [run, work] : runs_) flush(work);
+  for (auto& [key, work] : cells_) flush(work);
 }
 
 void Relay::flush(Work& work) {
@@ -114,10 +112,10 @@ void Relay::flush(Work& work) {
 void Relay::beat_soon() {
   if (std::exchange(beat_coming_, true)) return;
   Duration period{};
-  for (const auto& [run, work] : runs_) period += kBeatPerTrunk * std::ssize(work.trunks);
+  for (const auto& [key, work] : cells_) period += kBeatPerTrunk * std::ssize(work.trunks);
   loop_.after(std::min(period, kLongestBeat), life_.guard([this] {
     beat_coming_ = false;
-    for (auto& [run, work] : runs_) {
+    for (auto& [key, work] : cells_) {
       for (auto& [peer, trunk] : work.trunks) trunk.beat();
     }
   }));

@@ -1,4 +1,4 @@
-// Carries a machine's frames and credits to and from the other machines. It has a loop to itself, so nothing slow that
+// Carries frames and credits between a machine's cells and all others. It has a loop to itself, so nothing slow that
 // the agent does can hold up a round, and nodes never see a socket or the cluster's key.
 #pragma once
 
@@ -24,7 +24,7 @@ class Relay {
   Relay(Loop& loop, Network& network);
   ~Relay();
 
-  // In place of any job of the same run. Trunks between the same cells as before stay as they are.
+  // In place of any job of the same cell. Trunks between the same cells as before stay as they are.
   void start(RelayJob job);
   void on_bell();
 
@@ -35,7 +35,7 @@ class Relay {
 
   struct Work {
     RelayJob job;
-    std::map<MachineId, Trunk> trunks;
+    std::map<CellId, Trunk> trunks;
   };
 
   void keep_connected();
@@ -45,7 +45,7 @@ class Relay {
 
   Loop& loop_;
   Network& network_;
-  std::map<RunId, Work> runs_;
+  std::map<std::pair<RunId, Generation>, Work> cells_;
   Sessions<Caller> callers_;
   bool beat_coming_ = false;
   Ticker ticker_;

@@ -60,7 +60,7 @@ void grow(const Graph& graph, NodeId node, Round lag, Branch& branch) {
 std::vector<Branch> find_branches(const Graph& graph, const Plan& plan, MachineId self, const std::vector<Load>& loads,
                                   double most_ns) {
   std::vector<NodeId> mine = depth_first_order(graph);
-  std::erase_if(mine, [&](NodeId node) { return plan.placement[node] != self; });
+  std::erase_if(mine, [&](NodeId node) { return plan.placement[node] != self || !plan.starts_anew(node); });
   const std::vector<bool> possible = possible_roots(graph, mine, loads, most_ns);
   std::vector<Branch> branches;
   for (const NodeId node : mine) {
@@ -74,7 +74,7 @@ std::vector<Branch> find_branches(const Graph& graph, const Plan& plan, MachineI
 
 }  // namespace
 
-// Agents that share cores divide them by how much work each has.
+// Agents that share cores divide them by how much work each has. Each of an agent's cells may use all of its share.
 Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
   const Machine& machine = plan.machines[self];
   const std::vector<Load> loads = loads_apart(graph);

@@ -11,7 +11,7 @@ namespace tidelock {
 
 inline constexpr std::size_t kMostLoanBytes = 2 * kMiB;  // A larger ring would not stay in the cache anyway.
 
-// A small tree of nodes, all on one machine, whose only tie to the rest of the graph is its outlet: its root's one
+// A small tree of nodes, all in one cell, whose only tie to the rest of the graph is its outlet: its root's one
 // port. Its sources run only when what they write can flow all the way out. So its links are empty between bursts, and
 // during one the frames need never leave a core's cache. A tree has no cycle, so holding them back cannot deadlock.
 struct Branch {
@@ -24,8 +24,8 @@ struct Crowding {
 
   double nodes_per_core = 0;  // Counting those of other agents that share the cores.
   std::uint32_t first_core = 0;
-  std::uint32_t cores = 0;  // 0 if it is not crowded, and the kernel is left to it.
-  std::vector<Branch> branches;
+  std::uint32_t cores = 0;       // 0 if it is not crowded, and the kernel is left to it.
+  std::vector<Branch> branches;  // In the cell that begins in the plan's generation.
 };
 
 }  // namespace tidelock

@@ -9,12 +9,14 @@ constexpr std::size_t kSpareCuts = 6;  // Beyond the pending ones: those in use,
 }  // namespace
 
 void CutTaker::begin(Generation cell, const std::map<NodeId, Assignment>& assignments) {
-  cell_ = cell;
-  nodes_.clear();
   for (const auto& [node, assignment] : assignments) {
-    nodes_[node] = {assignment.cut, assignment.cut};
+    nodes_[node] = {cell, assignment.cut, assignment.cut};
     allow(node);
   }
+}
+
+void CutTaker::end(Generation cell) {
+  std::erase_if(nodes_, [&](const auto& node) { return node.second.cell == cell; });
 }
 
 void CutTaker::obey(std::vector<CutDirective> by_part) {
@@ -42,7 +44,7 @@ void CutTaker::allow(NodeId node) const {
   const CutDirective& directive = directives_[shape_.part[node]];
   if (directive.take != 0) return supervisor_.allow_cuts(node, directive.take, directive.take);
   const Cuts& cuts = nodes_.at(node);
-  const std::optional<Round> round = supervisor_.round_of(node, cell_);
+  const std::optional<Round> round = supervisor_.round_of(node, cuts.cell);
   const Round passed = round ? *round - std::min(*round, shape_.offset[node]) : cuts.start;
   const bool is_saving = round && supervisor_.cut_taken(node) > cuts.arrived;
   const Round ahead = directive.most_pending > kPeriodsAhead ? kPeriodsAhead : is_saving ? 0 : 1;
@@ -65,7 +67,7 @@ std::map<PartId, Round> CutTaker::missed() const {
   for (const auto& [node, cuts] : nodes_) {
     const Round cut = directives_.empty() ? 0 : directives_[shape_.part[node]].take;
     if (cut == 0 || checkpoints_.find(cut, node) != nullptr) continue;
-    const bool has_passed = supervisor_.round_of(node, cell_) > shape_.round_at(node, cut);
+    const bool has_passed = supervisor_.round_of(node, cuts.cell) > shape_.round_at(node, cut);
     if ((has_passed && supervisor_.cut_taken(node) != cut) || checkpoints_.is_spoiled(cut, node))
       missed[shape_.part[node]] = cut;
   }

@@ -17,7 +17,7 @@ class CutTaker {
 
   // The nodes of a new cell start at these cuts.
   void begin(Generation cell, const std::map<NodeId, Assignment>& assignments);
-  void end() { nodes_.clear(); }
+  void end(Generation cell);
   // Also drops the snapshots that are no longer wanted.
   void obey(std::vector<CutDirective> by_part);
   // Where the node would start again, if everything failed now.
@@ -28,6 +28,7 @@ class CutTaker {
 
  private:
   struct Cuts {
+    Generation cell = 0;
     Round start = 0;
     Round arrived = 0;  // The latest whose snapshot has, or else the start.
   };
@@ -37,7 +38,6 @@ class CutTaker {
   const CutShape& shape_;
   Supervisor& supervisor_;
   CheckpointStore& checkpoints_;
-  Generation cell_ = 0;
   std::map<NodeId, Cuts> nodes_;
   std::vector<CutDirective> directives_;
 };

@@ -41,7 +41,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
 
 void DataPath::start_relay() {
   RelayJob& job = wiring_.relay;
-  for (const auto& [peer, machine] : job.peers) {
+  for (const CellId peer : job.cells) {
     if (!job.gauges.contains(peer)) job.gauges[peer] = std::make_shared<TrunkGauge>();
   }
   for (const Crossing& crossing : job.crossings) {
@@ -52,15 +52,12 @@ void DataPath::start_relay() {
 }
 
 void DataPath::find_peers(const Graph& graph, const Plan& plan) {
-  RelayJob& job = wiring_.relay;
-  std::erase_if(job.gauges, [&](const auto& gauge) { return job.cells.at(gauge.first) != plan.cell_of(gauge.first); });
   wiring_.find_peers(graph, plan);
+  std::erase_if(wiring_.relay.gauges, [&](const auto& gauge) { return !wiring_.relay.cells.contains(gauge.first); });
   start_relay();
 }
 
 void DataPath::report_history(const Graph& graph, const CutShape& shape, RunReport& report) const {
-  report.history_from.assign(report.nodes.size(), 0);
-  report.received_to.assign(report.nodes.size(), kForever);
   const auto place_of = [&](NodeId node) {
     return std::ranges::lower_bound(report.nodes, node, {}, &NodeReport::node) - report.nodes.begin();
   };
@@ -100,7 +97,7 @@ void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, co
 }
 
 DataPath::~DataPath() {
-  host_.start_relay({wiring_.relay.run});
+  host_.start_relay({.run = wiring_.relay.run, .generation = wiring_.relay.generation});
   region_->supersede(wiring_.scheduler.bells);
 }
 
@@ -144,7 +141,9 @@ void DataPath::count_links(LinkReport& report) const {
 
 std::vector<TrunkLag> DataPath::trunk_lags(double rounds_per_s, Time now) const {
   std::vector<TrunkLag> lags;
-  for (const auto& [peer, gauge] : wiring_.relay.gauges) lags.push_back(gauge->read(peer, rounds_per_s, now));
+  for (const auto& [peer, gauge] : wiring_.relay.gauges) {
+    if (peer.machine != wiring_.relay.self) lags.push_back(gauge->read(peer.machine, rounds_per_s, now));
+  }
   return lags;
 }
 

@@ -24,9 +24,8 @@ class DataPath {
            const Listener& listener);
   ~DataPath();
 
-  Generation generation() const { return wiring_.relay.generation; }
   bool is_in(const Plan& plan) const {
-    return plan.cell_of(wiring_.relay.self) == generation() && plan.fenced_at == wiring_.relay.era;
+    return plan.cell_with(wiring_.nodes.begin()->first) == wiring_.relay.cell() && plan.fenced_at == wiring_.relay.era;
   }
   // Goes on into the plan's generation.
   void find_peers(const Graph& graph, const Plan& plan);
@@ -41,7 +40,7 @@ class DataPath {
   void note_committed(LogId feed, Round end);
   void count_links(LinkReport& report) const;  // Renews its occupancies, and raises its peaks.
   std::map<LogId, Round> fetched() const;
-  std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;
+  std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;  // To other machines.
   // Those that have frames and room, whether or not they have a core.
   std::uint32_t ready_nodes() const;
   std::map<LogId, Rounds> compared() const;

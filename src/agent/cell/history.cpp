@@ -21,7 +21,7 @@ std::map<LinkId, std::uint32_t> size_histories(const Graph& graph, const CutShap
     if (plan.placement[node] != self) continue;
     for (const LinkId id : graph.nodes[node].links) {
       const LinkSpec& link = graph.links[id];
-      if (plan.placement[link.to] == self) continue;
+      if (plan.cell_with(link.to) == plan.cell_with(node)) continue;
       // A cut is whole once it has crossed the rest of the graph, whose links may be full. Deep graphs are cut less
       // often.
       const double wanted = static_cast<double>(std::max(depth, 2 * (depth - shape.offset[link.to]))) + margin;

@@ -28,6 +28,20 @@ std::string suspects(const Graph& graph, NodeId node) {
   return fmt::format("{}{}", fmt::join(names, " or "), names.size() < kMostNamed ? "" : ", or one before them,");
 }
 
+// The coordinator judges machines, so of the trunks to each it gets the one that says most. If another cannot be
+// opened, the prober must still hear of that.
+std::vector<TrunkLag> one_for_each_machine(std::vector<TrunkLag> lags) {
+  std::ranges::sort(lags, {}, [](const TrunkLag& lag) {
+    return std::tuple(lag.peer, lag.unanswered, !lag.watched, lag.silent, -lag.percent, lag.round_trip_us);
+  });
+  std::vector<TrunkLag> kept;
+  for (const TrunkLag& lag : lags) {
+    if (kept.empty() || kept.back().peer != lag.peer) kept.push_back(lag);
+    kept.back().unanswered |= lag.unanswered;
+  }
+  return kept;
+}
+
 }  // namespace
 
 Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders,
@@ -43,7 +57,7 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       on_news_(std::move(on_news)),
       supervisor_(access.loop, host, graph_, shape_, plan),
       recorder_(stretches),
-      began_(spent),
+      entered_(spent),
       started_(spent),
       broken_(spent),
       cut_taker_(shape_, supervisor_, checkpoints) {
@@ -59,7 +73,9 @@ void Runner::follow_plan() {
   // The failure has been heeded. Its nodes may yet be asked for output that has been lost.
   if (plan_.failed() && plan_.orders != failed_under_) failed_submission_ = 0, failure_.clear();
   const bool running = plan_.computes();
-  if (data_path_ && (!running || !data_path_->is_in(plan_))) end_generation();
+  for (auto& [began, cell] : cells_) {
+    if (cell.path && (!running || !cell.path->is_in(plan_))) end_cell(began, cell);
+  }
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
   if (!running) {
     supervisor_.dismiss();
@@ -67,74 +83,97 @@ void Runner::follow_plan() {
     return;
   }
   if (plan_.halted || started_ == plan_.generation || failed_submission_ == plan_.submission) return;
-  if (plan_.cell_of(access_.self) != plan_.generation) return carry_on();
-  if (employed_for_ == plan_.generation && !shortage_.empty()) return;
+  if (entered_ == plan_.generation && !shortage_.empty()) return;
   try {
-    if (employed_for_ != plan_.generation) employ();
-    begin_generation();
+    if (entered_ != plan_.generation) enter_generation();
+    if (const auto fresh = cells_.find(entered_); fresh != cells_.end()) {
+      if (!can_begin(fresh->second)) return;
+      begin_cell(fresh->second);
+    }
+    started_ = entered_;
   } catch (const Failure& failure) {
     fall_short(failure.what());
   }
 }
 
-// The coordinator may have kept a cell that has broken since.
-void Runner::carry_on() {
-  started_ = employed_for_ = plan_.generation;
-  if (!data_path_) began_ = started_;
-  if (!data_path_ || broken_ >= began_) return note_broken(started_);
-  data_path_->find_peers(*graph_, plan_);
+std::vector<DataPath*> Runner::paths() const {
+  std::vector<DataPath*> all;
+  for (const auto& [began, cell] : cells_) {
+    if (cell.path) all.push_back(cell.path.get());
+  }
+  return all;
 }
 
-void Runner::note_broken(Generation generation) {
-  broken_ = std::max({broken_, generation, generation >= began_ ? started_ : 0});
+void Runner::note_broken(Generation began) {
+  if (const auto cell = cells_.find(began); cell != cells_.end()) {
+    cell->second.broken = true;
+    broken_ = entered_;
+  }
   on_news_();
 }
 
-void Runner::end_generation() {
-  note_fetched();
-  data_path_->count_links(links_);
-  data_path_.reset();
-  cut_taker_.end();
+void Runner::end_cell(Generation began, Cell& cell) {
+  note_fetched(*cell.path);
+  cell.path->count_links(links_);
+  cell.path.reset();
+  cut_taker_.end(began);
   auditor_.reset();
 }
 
-// Processes start while the snapshots are still on their way.
-void Runner::employ() {
-  employed_for_ = plan_.generation;
+// The cells that live on do not wait for the new one, and its processes start while its snapshots are on their way.
+void Runner::enter_generation() {
+  entered_ = plan_.generation;
   shortage_.clear();
-  const auto before = std::exchange(nodes_, {});
   std::vector<NodeId> mine;
+  Cell fresh;
   for (NodeId node = 0; node < plan_.placement.size(); ++node) {
-    if (plan_.placement[node] == access_.self) mine.push_back(node);
+    const auto [machine, began] = plan_.cell_with(node);
+    if (machine != access_.self) continue;
+    mine.push_back(node);
+    if (began == entered_) {
+      fresh.nodes[shape_.part[node]].push_back(node);
+    } else if (!cells_.contains(began) || !cells_.at(began).is_sound()) {
+      broken_ = entered_;  // Since the coordinator chose to keep it.
+    }
   }
+  const auto is_parted = [&](const auto& cell) { return !cell.second.path && cell.second.nodes != fresh.nodes; };
+  if (std::ranges::any_of(cells_, is_parted)) recorder_.flush();
+  std::erase_if(cells_, [](const auto& cell) { return !cell.second.path; });
+  for (auto& [began, cell] : cells_) {
+    cell.last = entered_;
+    cell.path->find_peers(*graph_, plan_);
+  }
+  if (broken_ == entered_) on_news_();
   supervisor_.employ(mine, plan_);
-  for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
-  if (nodes_ != before) recorder_.flush();
+  if (!fresh.nodes.empty()) cells_[entered_] = std::move(fresh);
 }
 
-void Runner::begin_generation() {
-  for (const auto& [part, nodes] : nodes_) {
+bool Runner::can_begin(const Cell& cell) const {
+  for (const auto& [part, nodes] : cell.nodes) {
     const Round cut = plan_.cuts[part];
-    if (cut != plan_.blank_cut() && checkpoints_.find(cut, nodes).size() < nodes.size()) return;
+    if (cut != plan_.blank_cut() && checkpoints_.find(cut, nodes).size() < nodes.size()) return false;
   }
-  if (!has_lenders()) return;
+  return has_lenders();
+}
+
+void Runner::begin_cell(Cell& cell) {
   if (plan_.is_audit()) auditor_.emplace(access_.loop, access_.network, plan_, access_.self, findings_, on_news_);
-  const DataPath::Listener listener{[this](LogId log, const Refused& refused) { output_refused(log, refused); },
+  const DataPath::Listener listener{std::bind_front(&Runner::output_refused, this, entered_),
                                     [this](LogId log, Round round) {
                                       findings_.add({round, Discrepancy::Kind::output, graph_->log(log).node});
                                     }};
-  data_path_ =
+  cell.path =
       std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
                                  Wiring(*graph_, shape_, plan_, access_.self, host_.history_budget_bytes()), listener);
-  if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
-  cut_taker_.begin(plan_.generation, data_path_->assignments());
-  for (const auto& [node, assignment] : data_path_->assignments()) {
+  cell.last = entered_;
+  if (schedule_.origin_unix_ns == plan_.origin_unix_ns) cell.path->set_schedule_origin(schedule_.origin);
+  cut_taker_.begin(entered_, cell.path->assignments());
+  for (const auto& [node, assignment] : cell.path->assignments()) {
     const Snapshot* snapshot = checkpoints_.find(assignment.cut, node);
-    supervisor_.assign(node, assignment, data_path_->region(), snapshot != nullptr ? snapshot->bytes : Buffer{});
+    supervisor_.assign(node, assignment, cell.path->region(), snapshot != nullptr ? snapshot->bytes : Buffer{});
     const Round first = shape_.round_at(node, assignment.cut);
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
   }
-  began_ = started_ = plan_.generation;
   has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
 }
 
@@ -145,13 +184,21 @@ bool Runner::has_lenders() const {
 
 void Runner::record(const Snapshot& record) {
   if (auditor_) auditor_->add(record, true);
-  if (!plan_.is_audit()) recorder_.add(record, nodes_[shape_.part[record.node]]);
+  if (plan_.is_audit()) return;
+  for (const auto& [began, cell] : cells_) {
+    const auto company = cell.nodes.find(shape_.part[record.node]);
+    if (company != cell.nodes.end() && std::ranges::binary_search(company->second, record.node))
+      recorder_.add(record, company->second);
+  }
 }
 
 void Runner::record_the_end() {
-  for (const auto& [part, nodes] : nodes_) {
-    for (const NodeId node : nodes) {
-      if (supervisor_.round_of(node, 1)) record(supervisor_.unfinished_record(node, unfinished_stretch(started_)));
+  for (const auto& [began, cell] : cells_) {
+    const StretchId id = unfinished_stretch(std::max(cell.last, started_));
+    for (const auto& [part, nodes] : cell.nodes) {
+      for (const NodeId node : nodes) {
+        if (supervisor_.round_of(node, 1)) record(supervisor_.unfinished_record(node, id));
+      }
     }
   }
   recorder_.flush();
@@ -169,10 +216,10 @@ void Runner::go_on_auditing(const RunDirective& directive) {
 void Runner::report_audit(RunReport& report) const {
   report.difference = findings_.first;
   const bool is_news = findings_.first && (!plan_.findings.first || *findings_.first < *plan_.findings.first);
-  if (!auditor_ || !data_path_ || is_news) return;
+  if (!auditor_ || paths().empty() || is_news) return;
   report.audited = auditor_->reach();
   report.compared = auditor_->compared();
-  for (const auto& [log, rounds] : data_path_->compared()) {
+  for (const auto& [log, rounds] : paths().front()->compared()) {  // An audit has only one.
     report.compared.outputs[log].add(rounds);
     Round& round = report.audited.at(graph_->log(log).node);
     round = std::min(round, rounds.end);
@@ -180,21 +227,25 @@ void Runner::report_audit(RunReport& report) const {
 }
 
 void Runner::pump() {
-  if (data_path_) data_path_->pump();
+  for (const auto& [began, cell] : cells_) {
+    if (cell.path) cell.path->pump();
+  }
 }
 
 void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
-  if (data_path_) data_path_->set_ceiling(std::min(directive.ceiling, kForever));
-  for (const auto& [feed, end] : directive.committed) {
-    if (data_path_) data_path_->note_committed(feed, end);
+  for (DataPath* path : paths()) {
+    path->set_ceiling(std::min(directive.ceiling, kForever));
+    for (const auto& [feed, end] : directive.committed) path->note_committed(feed, end);
   }
   if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
   cut_taker_.obey(directive.cuts);
-  for (const auto& [part, nodes] : nodes_) {
-    for (const NodeId node : nodes)
-      if (part < directive.feed_lags_ns.size()) supervisor_.set_feed_lag(node, directive.feed_lags_ns[part]);
+  for (const auto& [began, cell] : cells_) {
+    for (const auto& [part, nodes] : cell.nodes) {
+      for (const NodeId node : nodes)
+        if (part < directive.feed_lags_ns.size()) supervisor_.set_feed_lag(node, directive.feed_lags_ns[part]);
+    }
   }
 }
 
@@ -204,7 +255,7 @@ void Runner::keep_schedule(Duration age, Incarnation coordinator) {
     schedule_ = {plan_.origin_unix_ns, coordinator};
   }
   schedule_.origin = std::min(schedule_.origin + kClockDriftPerDirective, access_.loop.now() - age);
-  if (data_path_) data_path_->set_schedule_origin(schedule_.origin);
+  for (DataPath* path : paths()) path->set_schedule_origin(schedule_.origin);
 }
 
 Duration Runner::schedule_age() const {
@@ -212,14 +263,13 @@ Duration Runner::schedule_age() const {
   return is_known ? access_.loop.now() - schedule_.origin : 0s;
 }
 
-void Runner::output_refused(LogId log, const Refused& refused) {
+void Runner::output_refused(Generation began, LogId log, const Refused& refused) {
   if (refused.reason == Refusal::conflict) {
     return fail(
         fmt::format("node {} is not deterministic: on a replay, round {} of output {} differs from what was saved",
                     suspects(*graph_, graph_->log(log).node), refused.round, graph_->log(log).name));
   }
-  broken_ = started_;  // The log was sealed without its holders, so the rounds in between must be made again.
-  on_news_();
+  note_broken(began);  // The log was sealed without its holders, so the rounds in between must be made again.
 }
 
 void Runner::fail(std::string reason) {
@@ -227,17 +277,24 @@ void Runner::fail(std::string reason) {
   spdlog::error("{}", reason);
   failure_ = std::move(reason);
   failed_under_ = plan_.orders;
-  broken_ = started_;  // If the graph has just been submitted again, the failure is not heeded, and this must be.
+  broken_ = entered_;  // If the graph has just been submitted again, the failure is not heeded, and this must be.
+  for (auto& [began, cell] : cells_) cell.broken = true;
   on_news_();
 }
 
-// A generation that is half set up cannot be finished later, so after a pause it asks for the next.
+// A cell that is half set up cannot be finished later, so after a pause it asks for the next generation.
 void Runner::fall_short(std::string reason) {
+  const auto lacks_process = [&](const auto& node) { return !supervisor_.has_process(node.first); };
+  for (auto& [began, cell] : cells_)
+    cell.broken |= began > started_ || (cell.path && std::ranges::any_of(cell.path->assignments(), lacks_process));
   if (!shortage_.empty()) return;
   spdlog::error("{}", reason);
   shortage_ = std::move(reason);
   on_news_();
-  access_.loop.after(kShortagePause, life_.guard([this, generation = employed_for_] { note_broken(generation); }));
+  access_.loop.after(kShortagePause, life_.guard([this, generation = entered_] {
+    broken_ = std::max(broken_, generation);
+    on_news_();
+  }));
 }
 
 double Runner::shortfall() {
@@ -245,14 +302,14 @@ double Runner::shortfall() {
   const Time now = access_.loop.now();
   const Round round = supervisor_.slowest_round();
   const auto [then, round_then] = std::exchange(last_paced_, {now, round});
-  if (!data_path_ || rate == 0 || schedule_.origin > now || round >= plan_.options.rounds || now == then) return 0;
+  if (paths().empty() || rate == 0 || schedule_.origin > now || round >= plan_.options.rounds || now == then) return 0;
   if (to_seconds(now - schedule_.origin - kOnTime) * rate <= static_cast<double>(round)) return 0;
   const auto done = static_cast<double>(round - std::min(round, round_then));
   return std::max(0.0, 1 - done / (rate * to_seconds(now - then)));
 }
 
-void Runner::note_fetched() {
-  for (const auto& [feed, end] : data_path_->fetched()) fetched_[feed] = std::max(fetched_[feed], end);
+void Runner::note_fetched(const DataPath& path) {
+  for (const auto& [feed, end] : path.fetched()) fetched_[feed] = std::max(fetched_[feed], end);
 }
 
 // All machines report them at the same multiples of the period, so a status shows one moment, and the coordinator has
@@ -260,15 +317,39 @@ void Runner::note_fetched() {
 void Runner::report_links(RunReport& report) {
   const Duration period = link_report_period(*graph_);
   if (period > plan_.report_period()) {
-    const Occasion now{access_.loop.unix_time() / period, data_path_ != nullptr, schedule_.coordinator};
+    const Occasion now{access_.loop.unix_time() / period, !paths().empty(), schedule_.coordinator};
     if (std::exchange(links_reported_on_, now) == now) return;
   }
-  if (data_path_) data_path_->count_links(links_);
+  for (const DataPath* path : paths()) path->count_links(links_);
   report.links = links_;
 }
 
+void Runner::report_cells(RunReport& report) {
+  report.nodes = supervisor_.report();
+  float rate = 0;
+  for (NodeReport& node : report.nodes) {
+    const auto cell = cells_.find(node.generation);
+    node.kept = cell != cells_.end() && cell->second.last > node.generation;
+    if (node.kept) node.generation = cell->second.last;
+    rate = std::max(rate, node.rate);
+  }
+  report.history_from.assign(report.nodes.size(), 0);
+  report.received_to.assign(report.nodes.size(), kForever);
+  std::vector<TrunkLag> lags;
+  for (auto& [began, cell] : cells_) {
+    if (!cell.path) continue;
+    if (cell.path->lacks_history()) cell.broken = true, broken_ = entered_;  // It goes back, and makes them again.
+    if (!cell.broken) report.sound_cells.push_back(began);
+    cell.path->report_history(*graph_, shape_, report);
+    note_fetched(*cell.path);
+    std::ranges::copy(cell.path->trunk_lags(rate, access_.loop.now()), std::back_inserter(lags));
+    report.ready_nodes += cell.path->ready_nodes();
+  }
+  report.trunks = one_for_each_machine(std::move(lags));
+}
+
 void Runner::report(RunReport& report) {
-  if (data_path_ && data_path_->lacks_history()) broken_ = started_;  // It goes back too, and makes the frames again.
+  report_cells(report);
   report.started = started_;
   report.broken = broken_;
   report.shortage = shortage_;
@@ -276,19 +357,6 @@ void Runner::report(RunReport& report) {
   report.submission = failed_submission_;
   if (schedule_.origin_unix_ns != 0) {
     report.schedule = {schedule_.origin_unix_ns, (access_.loop.now() - schedule_.origin).count()};
-  }
-  report.nodes = supervisor_.report();
-  for (NodeReport& node : report.nodes) {
-    node.kept = node.generation == began_ && began_ != started_;
-    if (node.kept) node.generation = started_;
-  }
-  if (data_path_) {
-    data_path_->report_history(*graph_, shape_, report);
-    note_fetched();
-    float rate = 0;
-    for (const NodeReport& node : report.nodes) rate = std::max(rate, node.rate);
-    report.trunks = data_path_->trunk_lags(rate, access_.loop.now());
-    report.ready_nodes = data_path_->ready_nodes();
   }
   report_links(report);
   report.fetched = fetched_;

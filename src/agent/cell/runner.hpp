@@ -1,4 +1,5 @@
-// Runs this machine's nodes of one run, generation after generation.
+// Runs this machine's nodes of one run, generation after generation. Each generation begins at most one cell here,
+// beside those that live on.
 #pragma once
 
 #include "agent/cell/cut_taker.hpp"
@@ -45,19 +46,31 @@ class Runner {
     bool operator==(const Occasion&) const = default;
   };
 
-  void end_generation();
-  void employ();
-  void begin_generation();
-  void carry_on();
-  void note_broken(Generation generation);
+  // It is remembered from when its processes are started until the generation after its end.
+  struct Cell {
+    std::map<PartId, std::vector<NodeId>> nodes;
+    std::unique_ptr<DataPath> path;  // While it runs.
+    Generation last = 0;             // That it began in, or went on into.
+    bool broken = false;
+
+    bool is_sound() const { return path && !broken; }
+  };
+
+  std::vector<DataPath*> paths() const;
+  void end_cell(Generation began, Cell& cell);
+  void enter_generation();
+  void begin_cell(Cell& cell);
+  bool can_begin(const Cell& cell) const;
+  void note_broken(Generation began);
   void keep_schedule(Duration age, Incarnation coordinator);
   bool has_lenders() const;
   void record(const Snapshot& record);
   void record_the_end();
   void go_on_auditing(const RunDirective& directive);
   void report_audit(RunReport& report) const;
-  void output_refused(LogId log, const Refused& refused);
-  void note_fetched();
+  void output_refused(Generation began, LogId log, const Refused& refused);
+  void note_fetched(const DataPath& path);
+  void report_cells(RunReport& report);
   void report_links(RunReport& report);
   void fail(std::string reason);
   void fall_short(std::string reason);
@@ -72,17 +85,15 @@ class Runner {
   Task on_news_;
 
   Supervisor supervisor_;
-  Generation employed_for_ = 0;
-  std::map<PartId, std::vector<NodeId>> nodes_;
-  std::unique_ptr<DataPath> data_path_;
+  std::map<Generation, Cell> cells_;  // By when they began.
   Recorder recorder_;
   Findings findings_;
   std::optional<Auditor> auditor_;  // For each generation of an audit.
   bool has_end_to_record_ = false;
-  Generation began_ = 0;    // The last in which a cell began here,
-  Generation started_ = 0;  // the last that this went on into,
+  Generation entered_ = 0;  // The last whose plan it has acted on,
+  Generation started_ = 0;  // the last in which all its cells have begun,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
-  std::string shortage_;    // What the generation that it was last employed for could not get.
+  std::string shortage_;    // What the generation that it last entered could not get.
   std::string failure_;
   std::uint64_t failed_submission_ = 0;
   std::uint64_t failed_under_ = 0;  // The plan's `orders` then.

@@ -22,6 +22,7 @@ class Supervisor {
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
   // At the multiples of `period` up to `limit`.
   void allow_cuts(NodeId node, Round period, Round limit);
+  bool has_process(NodeId node) const { return members_.at(node).process != nullptr; }
   Round cut_taken(NodeId node) const { return members_.at(node).control().cut_taken; }
   void set_feed_lag(NodeId node, std::int64_t lag_ns);
   Round slowest_round() const;  // kForever if it has no node.

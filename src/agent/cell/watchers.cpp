@@ -13,6 +13,7 @@ std::vector<MachineId> choose_watchers(MachineId self, const std::string& rack,
   };
   std::vector<MachineId> watchers;
   for (const auto& [peer, machine] : peers) watchers.push_back(peer);
+  std::erase(watchers, self);
   std::ranges::sort(watchers, {}, rank);
   watchers.resize(std::min(watchers.size(), kWatchers));
   return watchers;

@@ -40,7 +40,7 @@ std::uint32_t log_slots(const Graph& graph, LogId id) {
 
 // A link starts empty. Its writer puts back the frames that it held at the cut, which at cut 0 are zeros.
 void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiring& wiring) {
-  const auto is_here = [&](NodeId node) { return plan.placement[node] == wiring.relay.self; };
+  const auto is_here = [&](NodeId node) { return wiring.nodes.contains(node); };
   const auto bell = [&](NodeId node) { return is_here(node) ? wiring.nodes[node].bell : kRelayBell; };
   const auto start = [&](NodeId node) { return shape.round_at(node, plan.cuts[shape.part[node]]); };
   for (LinkId id = 0; id < graph.links.size(); ++id) {
@@ -48,7 +48,7 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
     if (!is_here(link.from) && !is_here(link.to)) continue;
     wiring.links[id] = {{0, 0, link.bound, link.frame_bytes, bell(link.from), bell(link.to)}, start(link.to)};
     const PartId part = shape.part[link.to];
-    if (plan.cell_of(plan.placement[link.to]) == plan.generation || part >= plan.passed.size()) continue;
+    if (plan.starts_anew(link.to) || part >= plan.passed.size()) continue;
     const Round passed = std::min(start(link.to), shape.round_at(link.to, plan.passed[part]));
     wiring.links[id].unread = std::min<Round>(start(link.to) - passed, link.bound - shape.frames_held(link));
   }
@@ -144,12 +144,12 @@ void give_rings_to_nodes(const Graph& graph, const CutShape& shape, Wiring& wiri
 void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
   for (const auto& [id, placed] : wiring.links) {
     const LinkSpec& link = graph.links[id];
-    const MachineId peer = plan.placement[wiring.nodes.contains(link.from) ? link.to : link.from];
-    if (peer == wiring.relay.self) continue;
+    const CellId peer = plan.cell_with(wiring.nodes.contains(link.from) ? link.to : link.from);
+    if (peer == wiring.relay.cell()) continue;
     const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
     wiring.relay.crossings.push_back(
         {id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead, placed.read});
-    wiring.relay.peers[peer] = plan.machines[peer];
+    wiring.relay.cells.insert(peer);
   }
 }
 
@@ -157,7 +157,7 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
   relay.barrier_root = std::ranges::min(plan.placement);
   for (const MachineId machine : plan.placement) {
     if (machine != relay.self && (machine == relay.barrier_root || relay.self == relay.barrier_root)) {
-      relay.peers[machine] = plan.machines[machine];
+      relay.cells.insert({machine, relay.generation});
     }
   }
 }
@@ -174,7 +174,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   if (plan.options.rerun) ceiling = 0;  // Until the coordinator says how far it may go.
   const Crowding crowding(graph, plan, self);
   for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
-    if (plan.placement[node] != self) continue;
+    if (plan.cell_with(node) != relay.cell()) continue;
     nodes[node] = {plan.generation, plan.cuts[shape.part[node]], end_of(plan, graph, node), plan.clock(),
                    kFirstNodeBell + relay.node_count++};
     nodes[node].nodes_per_core = crowding.nodes_per_core;
@@ -183,6 +183,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   }
   add_rings(graph, shape, plan, *this);
   for (const auto& [link, frames] : size_histories(graph, shape, plan, self, history_budget_bytes)) {
+    if (!nodes.contains(graph.links[link].from)) continue;
     links.at(link).ring.history = frames;
     links.at(link).ring.slots += frames;
   }
@@ -203,7 +204,7 @@ void Wiring::find_peers(const Graph& graph, const Plan& plan) {
   relay.cells.clear();
   give_rings_to_relay(graph, plan, *this);
   if (plan.clock().pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
-  for (const auto& [peer, machine] : relay.peers) relay.cells[peer] = plan.cell_of(peer);
+  for (const CellId peer : relay.cells) relay.peers[peer.machine] = plan.machines[peer.machine];
   relay.rounds_per_s = plan.expected_rate(graph);
   relay.watchers = choose_watchers(self, plan.machines[self].rack, relay.peers);
   relay.watch_period = std::max(kKeepAlivePeriod, plan.patience_with(self) / 8);

@@ -14,6 +14,7 @@ struct Wiring {
     Round unread = 0;  // unless a reader that has gone on may still have so many of the earlier frames.
   };
 
+  // Of the cell that begins on `self` in the plan's generation.
   Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self,
          std::uint64_t history_budget_bytes = 0);
   // Leads the links to where their other ends are now.

@@ -1,4 +1,4 @@
-// Gathers the records that this machine's nodes leave, so that one file has a stretch of all those in a part.
+// Gathers the records that this machine's nodes leave, so that one file has a stretch of a cell's in one part.
 #pragma once
 
 #include "checkpoint/stretch_store.hpp"

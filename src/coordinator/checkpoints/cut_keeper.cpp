@@ -142,7 +142,7 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunRepor
       start.restoring = true;
       const bool has_snapshot =
           start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
-      const bool is_kept = !plan.halted && plan.cell_of(plan.placement[node]) != plan.generation;
+      const bool is_kept = !plan.halted && !plan.starts_anew(node);
       start.lacks_snapshots |= report != nullptr && !has_snapshot && !is_kept;
     } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
       start.has_missed |= miss->second == part.passed_cut;

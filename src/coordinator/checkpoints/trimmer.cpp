@@ -9,7 +9,7 @@ constexpr Duration kTrimPeriod = 2s;
 Round Trimmer::round_now(const Plan& plan, NodeId node) const {
   const NodeReport& report = progress_.nodes[node];
   if (report.generation == plan.generation) return report.round;
-  const Generation cell = plan.cell_of(plan.placement[node]);
+  const Generation cell = plan.cell_with(node).began;
   const bool is_kept = cell != 0 && cell != plan.generation;  // It need not have reached the others' cut.
   return plan.cuts.empty() || is_kept ? 0 : plan.cuts[cuts_.shape().part[node]];
 }

@@ -74,18 +74,18 @@ void Laggards::look_at(Family& family, const Plan& plan, const Progress& progres
   const double enough = scheduled > 0 && best >= scheduled ? scheduled : kClearlySlower * best;
 
   for (Sibling& each : family.siblings) {
-    const MachineId machine = plan.placement[each.node];
+    const auto [machine, cell] = plan.cell_with(each.node);
     const Round round = progress.nodes[each.node].round;
     const double lag = (middle - static_cast<double>(round)) / each.slack;
     if (now - each.moved_at > kMoveMemory) each.moves = 0;
     if (machine != each.machine && each.strikes >= kStrikes) ++each.moves, each.moved_at = now;
-    const bool is_same = machine == each.machine && plan.cell_of(machine) == each.cell;
+    const bool is_same = machine == each.machine && cell == each.cell;
     const bool lags = static_cast<double>(round - each.round) < enough * to_seconds(elapsed) &&
                       lag >= kMostOfTheSlack && lag > each.lag - kGain && each.slack >= kLeastSlackS * enough;
     // One that stands still may be dead, or be waiting for something else.
     if (round > each.round) each.strikes = std::clamp(each.strikes + (lags ? 1 : -1), 0, kStrikes);
     if (!is_same) each.strikes = 0;
-    std::tie(each.machine, each.cell, each.round, each.lag) = std::tuple(machine, plan.cell_of(machine), round, lag);
+    std::tie(each.machine, each.cell, each.round, each.lag) = std::tuple(machine, cell, round, lag);
   }
 }
 

@@ -56,7 +56,7 @@ void note_hangs(Plan& plan, const std::vector<Round>& whole, const CutShape& sha
     if (!report.hangs && !plan.hangs.contains(node)) continue;
     Hangs& hangs = plan.hangs[node];
     if (report.hangs) hangs.raise_to(*report.hangs);
-    const bool starts = plan.cell_of(plan.placement[node]) > plan.generation;
+    const bool starts = plan.cell_with(node).began > plan.generation;
     hangs.start_from((starts ? plan.cuts : whole)[shape.part[node]]);
     if (hangs.empty()) plan.hangs.erase(node);
   }
@@ -115,7 +115,7 @@ std::vector<MachineId> Restarts::placement_now(Plan& plan, const RunReports& rep
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    const bool goes_back = plan.halted && (plan.cell_of(keep[node]) == 0 || !plan.confines_failures());
+    const bool goes_back = plan.halted && (plan.cell_with(node).began == 0 || !plan.confines_failures());
     const bool is_time = pin.empty() && plan.displaced.contains(node)
                              ? !has_lodgers(plan, home) && !reports.is_doubted(home) &&
                                    (goes_back || (reports.settled(home) && is_worth_going_home(plan, node)))
@@ -193,8 +193,8 @@ void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
   if (cuts_.wants_all_back() || recomputes(plan)) plan.halt();
   Restart restart = choose_restart({plan, placement, *graph_, reports, progress_, cuts_, stretches_}, cuts);
   std::vector<Generation> cells;
-  for (MachineId id = 0; id < restart.survives.size(); ++id)
-    cells.push_back(restart.survives[id] ? plan.cell_of(id) : plan.generation + 1);
+  for (NodeId node = 0; node < restart.survives.size(); ++node)
+    cells.push_back(restart.survives[node] ? plan.cell_with(node).began : plan.generation + 1);
   plan.cells = std::move(cells);
   plan.placement = std::move(placement);
   plan.patience_ms = patience_ms(plan, *graph_);

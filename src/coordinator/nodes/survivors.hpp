@@ -4,7 +4,8 @@
 // only its own snapshots, and the frames since then from its writers' histories. No other node need have reached that
 // cut, so long as the cell's readers have received the frames before it.
 // A cell goes back as well if it is such a writer and its history is too short, or such a reader and lacks some frames.
-// With an old cut that is every cell. See journal/recovery/confined-recovery.md.
+// With an old cut that is every cell. Nodes that come to a machine start in a new cell, beside those that it has.
+// See journal/recovery/confined-recovery.md.
 #pragma once
 
 #include "coordinator/checkpoints/cut_keeper.hpp"
@@ -12,8 +13,12 @@
 
 namespace tidelock {
 
+// Of one run on one machine, since each has a history and trunks of its own. To make room for another, the smallest
+// goes back and joins it, but never the oldest.
+inline constexpr std::size_t kMostCells = 4;
+
 struct Restart {
-  std::vector<bool> survives;  // By machine.
+  std::vector<bool> survives;  // By node.
   std::vector<Round> cuts;     // By part; see Plan.
   std::vector<Round> passed;
 };

@@ -188,9 +188,11 @@ Suspects::Signs Suspects::find_signs(const Plan& plan, const RunReports& reports
 
 void Suspects::follow_recoveries(const Plan& plan, Time now) {
   if (const Generation last = std::exchange(generation_, plan.generation); last != plan.generation) {
-    std::erase_if(readiness_, [&](const auto& entry) { return plan.cell_of(entry.first) == plan.generation; });
-    for (const MachineId id : plan.placement) {
-      if (plan.cell_of(id) > std::max<Generation>(last, 1))
+    std::erase_if(readiness_, [&](const auto& entry) { return std::ranges::count(plan.placement, entry.first) == 0; });
+    for (NodeId node = 0; node < plan.placement.size(); ++node) {
+      const auto [id, began] = plan.cell_with(node);
+      if (began == plan.generation) readiness_.erase(id);
+      if (began > std::max<Generation>(last, 1))
         recovering_until_[id] = now + kPatiencesToRecover * plan.patience_with(id);
     }
   }

@@ -309,7 +309,7 @@ void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
     if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
     if (drawn[node] == plan.placement[node]) continue;
     plan.displaced.erase(node);
-    plan.end_cell(plan.placement[node]);
+    plan.end_cell(plan.cell_with(node));
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     Tail& tail = plan.logs[log].tail;
@@ -325,7 +325,7 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     if (report == nullptr || (plan.failed() && reports.current(id) == nullptr)) continue;
     // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
     const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
-    if (report->broken == plan.generation && !is_idle) plan.end_cell(id);
+    if (report->broken == plan.generation) plan.end_cells(id, report->sound_cells);
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.fail(report->failure);
     } else if (!report->shortage.empty() && !is_idle && plan.generation == 1 && !plan.halted) {

@@ -51,8 +51,7 @@ void EventHistory::note_run(const Plan& before, const Plan& after) {
   note_logs(before, after);
   if (after.generation == 1 && before.generation != 1) add(Event::Kind::note, "the graph starts", &after);
   if (after.generation > 1 && after.generation != before.generation) {
-    const auto goes_back = [&](MachineId id) { return after.cell_of(id) == after.generation; };
-    const std::string which = fmt::format(", for {} of its {} nodes", std::ranges::count_if(after.placement, goes_back),
+    const std::string which = fmt::format(", for {} of its {} nodes", std::ranges::count(after.cells, after.generation),
                                           after.placement.size());
     add(Event::Kind::note,
         fmt::format("the graph rewinds to round {}{}", std::ranges::min(after.cuts),

@@ -46,7 +46,7 @@ TEST_F(Confined, SoDoesOneWhoseMachineIsLost) {
   array.time_to_rewind();
   EXPECT_GT(array.cluster.plan().cuts[0] + kDelay + 600, before);
   array.run_for(3s);
-  EXPECT_LE(array.went_back.size(), 6U);
+  EXPECT_THAT(array.went_back, ElementsAre("engine5", "feed5"));
   EXPECT_LT(array.longest_gap / 1ms, 50);
 }
 
@@ -60,13 +60,13 @@ TEST_F(Confined, AStormOfFailuresKeepsNoCutFromBeingTaken) {
   EXPECT_GT(array.cluster.status().value().checkpoint + 2 * kDelay + 1000, array.made);
 }
 
-TEST_F(Confined, AFrozenMachineTakesBackOnlyThoseThatGetItsNodesAndDoesNoHarmWhenItWakes) {
+TEST_F(Confined, AFrozenMachineTakesBackOnlyItsOwnNodesAndDoesNoHarmWhenItWakes) {
   array.computer(5).pause_all();
   array.run_for(3s);
-  EXPECT_LE(array.went_back.size(), 6U);
+  EXPECT_THAT(array.went_back, ElementsAre("engine5", "feed5"));
   array.computer(5).resume_all();
   array.run_for(3s);
-  EXPECT_FALSE(array.went_back.contains("sum"));
+  EXPECT_THAT(array.went_back, ElementsAre("engine5", "feed5"));
   EXPECT_LT(array.longest_gap / 1ms, 50);
 }
 
@@ -88,7 +88,7 @@ TEST_F(Confined, AWriterWithNoHistoryGoesBackWithItsReader) {
   array.run_for(3s);
   const Plan& plan = array.cluster.plan();
   EXPECT_EQ(plan.generation, 3U);
-  EXPECT_EQ(plan.cell_of(plan.placement[engine(5)]), 3U);
+  EXPECT_EQ(plan.cell_with(engine(5)).began, 3U);
   EXPECT_THAT(array.went_back, ElementsAre("engine5", "engine6", "feed5", "feed6"));
   EXPECT_LT(array.longest_gap / 1ms, 50);
 }

@@ -77,7 +77,8 @@ TEST_F(Wirings, InputsAndPortsAreInTheOrderOfTheFileWithOutputsLast) {
 TEST_F(Wirings, OnlyLinksBetweenMachinesCrossAndEachSideKnowsWhichWay) {
   const auto crossings = [&](MachineId machine) {
     std::vector<std::tuple<LinkId, MachineId, bool>> found;
-    for (const Crossing& each : on(machine).relay.crossings) found.emplace_back(each.link, each.peer, each.outbound());
+    for (const Crossing& each : on(machine).relay.crossings)
+      found.emplace_back(each.link, each.peer.machine, each.outbound());
     return found;
   };
   EXPECT_THAT(crossings(0), ElementsAre(std::tuple(1, 1, true), std::tuple(3, 1, false)));
