@@ -53,8 +53,14 @@ void DataPath::start_relay() {
 
 void DataPath::find_peers(const Graph& graph, const Plan& plan) {
   wiring_.find_peers(graph, plan);
-  std::erase_if(wiring_.relay.gauges, [&](const auto& gauge) { return !wiring_.relay.cells.contains(gauge.first); });
+  stop_watching_ended_peers(plan);
   start_relay();
+}
+
+void DataPath::stop_watching_ended_peers(const Plan& plan) {
+  std::set<CellId> living;
+  for (NodeId node = 0; node < plan.placement.size(); ++node) living.insert(plan.cell_with(node));
+  std::erase_if(wiring_.relay.gauges, [&](const auto& gauge) { return !living.contains(gauge.first); });
 }
 
 void DataPath::report_history(const Graph& graph, const CutShape& shape, RunReport& report) const {

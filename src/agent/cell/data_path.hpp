@@ -29,6 +29,8 @@ class DataPath {
   }
   // Goes on into the plan's generation.
   void find_peers(const Graph& graph, const Plan& plan);
+  // A cell that is over falls silent, which is no fault of its machine.
+  void stop_watching_ended_peers(const Plan& plan);
   void report_history(const Graph& graph, const CutShape& shape, RunReport& report) const;
   bool lacks_history() const;  // That a reader is waiting for.
   const RegionPtr& region() const { return region_; }

@@ -75,6 +75,7 @@ void Runner::follow_plan() {
   const bool running = plan_.computes();
   for (auto& [began, cell] : cells_) {
     if (cell.path && (!running || !cell.path->is_in(plan_))) end_cell(began, cell);
+    if (cell.path && plan_.halted) cell.path->stop_watching_ended_peers(plan_);
   }
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
   if (!running) {

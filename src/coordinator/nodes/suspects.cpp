@@ -87,12 +87,18 @@ std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports
   return backlogs;
 }
 
-// Their commits have waited for room, which says nothing of their networks.
-std::set<MachineId> heads_on_full_disks(const Plan& plan, const RunReports& reports) {
+// Their commits have waited for room, or for members that are away, which says nothing of their networks.
+std::set<MachineId> heads_kept_waiting(const Plan& plan, const RunReports& reports) {
   std::set<MachineId> heads;
   const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  const auto is_away = [&](const Member& member) {
+    return reports.latest(member.machine) == nullptr || reports.is_late(member.machine);
+  };
   for (const LogLayout& log : plan.logs) {
-    if (log.tail.state != TailState::idle && std::ranges::any_of(log.tail.ensemble.members, is_full))
+    if (log.tail.state == TailState::idle) continue;
+    const auto& [members, code] = log.tail.ensemble;
+    const auto away = std::count_if(members.begin() + 1, members.end(), is_away);
+    if (std::ranges::any_of(members, is_full) || std::cmp_greater_equal(away, code.veto()))
       heads.insert(log.tail.head());
   }
   return heads;
@@ -281,7 +287,7 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
 }
 
 std::vector<MachineId> Suspects::slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed) {
-  const std::set<MachineId> excused = heads_on_full_disks(plan, reports);
+  const std::set<MachineId> excused = heads_kept_waiting(plan, reports);
   std::vector<double> all;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
