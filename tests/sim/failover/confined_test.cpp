@@ -1,4 +1,5 @@
 // A failure touches only the cells that it must.
+#include "coordinator/nodes/survivors.hpp"
 #include "sim/failover/array.hpp"
 
 namespace tidelock::sim::deep {
@@ -91,6 +92,40 @@ TEST_F(Confined, AWriterWithNoHistoryGoesBackWithItsReader) {
   EXPECT_EQ(plan.cell_with(engine(5)).began, 3U);
   EXPECT_THAT(array.went_back, ElementsAre("engine5", "engine6", "feed5", "feed6"));
   EXPECT_LT(array.longest_gap / 1ms, 50);
+}
+
+// Their hosts' engines have yet to reach the cut that they start from, and must not wait for their records before it.
+TEST(Orphans, LeaveNoStretchWithoutItsRecords) {
+  Array array(8, {.clock = {.rate = kRate}, .stride = 200});
+  array.run_for(4s);
+  array.computer(5).kill_all();
+  array.computer(7).kill_all();
+  const Round before = array.made;
+  array.run_for(8s);
+  EXPECT_THAT(array.went_back, ElementsAre("engine5", "engine7", "feed5", "feed7"));
+  EXPECT_TRUE(array.cluster.status().value().kept.stretches.covers(Rounds{1, before / 200 + 2}));
+}
+
+TEST(Orphans, ShareACellOnceTheirHostHasManyAndStillLeaveItsOwnNodesAlone) {
+  Array array(10);
+  array.cluster.workload().round_cost = [](NodeId) { return 20us; };
+  array.run_for(3s);
+  const Plan& plan = array.cluster.plan();
+  std::map<MachineId, std::set<Generation>> ever;
+  for (int leaving = 9; leaving >= 2; --leaving) {
+    array.cluster.ask(
+        {.verb = Verb::set_standing, .machine = fmt::format("m{}", leaving), .standing = Standing::drained}, 5s);
+    array.run_for(2s);
+    std::map<MachineId, std::set<Generation>> now;
+    for (NodeId node = 0; node < plan.placement.size(); ++node) {
+      const auto [machine, began] = plan.cell_with(node);
+      for (auto* cells : {&now, &ever}) (*cells)[machine].insert(began);
+      EXPECT_LE(now[machine].size(), kMostCells);
+    }
+  }
+  EXPECT_GT(std::max(ever[plan.find_machine("m0")].size(), ever[plan.find_machine("m1")].size()), kMostCells);
+  for (const char* own : {"sum", "feed0", "engine0", "feed1", "engine1"})
+    EXPECT_FALSE(array.went_back.contains(own)) << own;
 }
 
 // The writer is alone on m1, and its reader is a delay further from each cut.

@@ -32,7 +32,7 @@ struct Side {
                        false, history}),
         trunk(loop, region, &gauge) {
     ring.start_at(start);
-    trunk.add({0, 0, ring.place(), lead, start});
+    trunk.add({0, {}, ring.place(), lead, start});
     trunk.on_gathering = [this] { wants_beat = true; };
     connect();
   }
