@@ -2,6 +2,7 @@
 import random
 import sys
 import time
+from contextlib import ExitStack
 from typing import Any
 
 import truth
@@ -197,7 +198,7 @@ class Guests(Mishaps):
     # Confined recovery
 
     def lose_one_cell(self) -> None:
-        """One machine of a ring dies. Nodes on machines that took none of its nodes in must run no round again."""
+        """One machine of a ring dies. No node of any other machine may run a round again."""
         lab = self.lab
         if not (ring := next((run for run in lab.runs if run.name == "ring"), None)):
             self.start(ring := Run(lab, "ring", ring_graph("ring", 2 * len(self.world.machines))))
@@ -214,11 +215,43 @@ class Guests(Mishaps):
             after = until(lambda: lab.status(ring), 30)
         pairs = list(zip(before["nodes"], after["nodes"]))
         moved = [(old["machine"], new["machine"]) for old, new in pairs if old["machine"] != new["machine"]]
-        touched = {machine for move in moved for machine in move}
-        spared = [(old, new) for old, new in pairs if old["machine"] not in touched]
+        spared = [(old, new) for old, new in pairs if old["machine"] != victim]
         if spared and after["rewinds"] == before["rewinds"] + 1:  # A second rewind is of a failure that is not known.
             back = [old["name"] for old, new in spared if (old["pid"], old["redone"]) != (new["pid"], new["redone"])]
             self.expect("confined", f"nodes that went back for {victim}, whose nodes went {moved}", back, [])
+
+    def pile_up_cells(self) -> None:
+        """Machines go one by one, so that the last three take in the nodes of all. Those then meet a storm."""
+        self.mends()
+        with ExitStack() as gone:
+            for _ in self.world.machines[3:]:
+                gone.enter_context(self.rng.choice([self.crash, self.power_cut, self.freeze])(self.pick()[0]))
+                self.pause(1)
+                with self.rng.choice([self.kill_node, self.freeze_node])(None):
+                    self.pause(1)
+                self.goes_on("outlasts", 2 * RATE, fault="cells pile up")
+                self.wait("mends", self.has_all_copies)
+            self.kill_storm()
+            self.overlap(self.rng.randint(2, 5))
+        self.goes_on()
+        self.rng.choice([self.rebalance, self.calm_audit, self.stop_and_resume])()
+
+    def has_all_copies(self) -> bool:
+        time.sleep(.3)
+        return all((status := self.lab.status(run)) and all(each.startswith("machine") for each in status["problems"])
+                   for run in self.lab.runs)
+
+    # Deleted files
+
+    def delete_logs(self) -> None:
+        """All logs are deleted under a running agent. A status that is clean six seconds later must be true."""
+        self.mends()
+        self.tainted.add(machine := [*self.tainted, *self.pick()][0])
+        with self.fault("delete logs", machine, silent=True, files=[]):
+            for path, *_ in self.world.log_files(machine):
+                path.unlink(missing_ok=True)
+        time.sleep(6)
+        self.census("clean", self.lab.runs)
 
     # Declared streams
 

@@ -32,13 +32,15 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "recording": ([3, 5, 6], 1, "outlive_a_recording", "outlive_a_recording"),
     "failed": ([3, 5, 6], 1, "log_for_a_failed_run", "log_for_a_failed_run"),
     "confined": ([6], 1, "lose_one_cell", "lose_one_cell"),
+    "cells": ([7, 9], 1, "pile_up_cells", "pile_up_cells"),
+    "deleted": ([2, 2, 3], 1, "delete_logs", "delete_logs"),
     "torrent": ([3, 6], 1, "torrent", "torrent"),
     "deep": ([5, 6], 1, "kill_storm kill_storm flurry flurry storm lasting lose_in_a_storm frozen_node calm_audit stop_and_resume", "kill_storm flurry"),
     "turn": ([9, 10], 1, "kill_storm flurry storm lasting lose_disks frozen_node drain rebalance stop_and_resume", "frozen_node lasting kill_storm"),
     "strangers": ([3, 5], 1, "another_station", "another_station"),
 }
 APART = ("recording", "failed", "confined", "torrent")  # Their episodes bring runs of their own, so the main one is small.
-LIKE = {"deaf": "sources", "strangers": "sources", "copied": "folder"}  # These have another profile's cluster and load.
+LIKE = {"deaf": "sources", "strangers": "sources", "copied": "folder", "cells": "deep"}  # These have another profile's cluster and load.
 
 
 def add_sources(world, run):
