@@ -561,3 +561,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1102: A head that had only paused ended the one receiver that had the samples](bugs/1102-paused-head-loses-its-samples.md)
 - [1103: Status showed fewer rounds after a restart than the stopped folder had](bugs/1103-count-falls-when-a-folder-restarts.md)
 - [1150: A sound coordinator is deposed when all the other agents restart](bugs/1150-lone-coordinator-is-deposed.md)
+- [1151: A run that is stopped while an output catches up gets ahead of its rate](bugs/1151-stopped-run-outruns-its-rate.md)
