@@ -59,6 +59,47 @@ TEST_F(Standbys, LeaveTheirHeadsRackAsSoonAsAnotherIsUp) {
   EXPECT_THAT(status().problems, IsEmpty());
 }
 
+// The feed's node has gone home, where the standby is still cold. Its head is also the coordinator.
+TEST_F(Standbys, AWarmReserveIsKeptThoughANewCoordinatorHasYetToHearIt) {
+  Warmth of_new_sources = Warmth::warm;
+  std::map<std::string, std::weak_ptr<void>> wanted;  // By machine.
+  cluster.workload().run_source = [&](const SourceJob& job, SimSource& source) {
+    source.say(of_new_sources);
+    wanted[job.machine] = source.escape();
+  };
+  for (int added = 0; added < 4; ++added, world.run_for(100ms)) cluster.add_machines(1);
+  RunOptions options{.machines = 4};
+  options.sources[kFeed] = {"listen {from}", true};
+  const char* text = R"(
+name = "one"
+node = [{ name = "dish", stage = "input", machine = "m3" }]
+output = [{ name = "out", from = "dish" }])";
+  ASSERT_TRUE(cluster.submit(parse_graph(text, "one.toml", cluster.workload().catalog), options));
+  world.run_for(20s);
+  const MachineId home = cluster.plan().find_machine("m3");
+  machine(home).computer().cut_power();
+  world.run_for(20s);
+  of_new_sources = Warmth::cold;
+  start_all();
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().standby_of(kFeed) == home; }, world.now() + 60s));
+  world.run_for(500ms);
+  const MachineId reserve = cluster.plan().reserve_of(kFeed);
+  ASSERT_NE(reserve, kNoMachine);
+  ASSERT_EQ(member(kFeed, 0).computer().name(), cluster.map().coordinator.name);
+  Computer& late = machine(reserve).computer();
+  const std::weak_ptr<void> warm_receiver = wanted.at(late.name());
+
+  late.pause_all();
+  member(kFeed, 0).computer().kill_all();
+  ASSERT_TRUE(world.run_until([&] { return log(kFeed).tail.is_being_sealed(); }, world.now() + 5s));
+  world.run_for(100ms);
+  ASSERT_TRUE(cluster.plan().machines[reserve].up);
+  late.resume_all();
+  world.run_for(3s);
+  EXPECT_FALSE(warm_receiver.expired());
+  EXPECT_EQ(log(kFeed).tail.head(), reserve);
+}
+
 TEST_F(Standbys, AreNotMissedOfASourceThatCanNeverBeWarm) {
   start_on("abc", true);
   EXPECT_THAT(status().problems, testing::Not(Contains(HasSubstr("standby"))));
