@@ -124,6 +124,15 @@ Spread Drives::spread_of(const Stocks& stocks, LogId log, const Segment& segment
   return spread;
 }
 
+bool Drives::has_decayed_on(Machines machines, EpochKey key, Round round) const {
+  if (!records_.contains(key) || round >= records_.at(key).size()) return false;
+  const Stocks stocks = all_stock();
+  for (std::size_t index = 0; index < stocks.size(); ++index) {
+    if ((machines >> index & 1) != 0 && stocks[index].has(key, kWhole, round)) return false;
+  }
+  return (ever_synced(key, round).machines() & machines) != 0;
+}
+
 std::vector<RoundSet> Drives::held(const Losses& losses, Machines gone) const {
   const Stocks stocks = all_stock();
   const Plan& plan = cluster_.plan();

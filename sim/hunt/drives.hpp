@@ -33,6 +33,8 @@ class Drives {
   bool can_spare_all(const std::vector<SimMachine*>& machines) const;
   // How many drives have a record of the round in that epoch, sound or not.
   std::size_t traces(EpochKey key, Round round) const;
+  // Whether some of these drives have synced the round of that mirrored epoch, and none has it sound now.
+  bool has_decayed_on(Machines machines, EpochKey key, Round round) const;
   // Damages every copy of the round.
   void erase(LogId log, Round round);
 

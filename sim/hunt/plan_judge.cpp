@@ -13,7 +13,7 @@ void PlanJudge::judge_plan(const Plan& before) {
     const Round confirmed = referee_.confirmed(log);
     check(layout.lost.empty() || scenario_.erasure, "false-alarm", "{} is said to have lost rounds {}", layout.title(),
           layout.lost.to_string());
-    judge_catching_up(before.logs[log], layout);
+    judge_catching_up(log, before.logs[log]);
     if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
     ++tally_[layout.tail.predecessor ? "successors that became the tail" : "seals"];
     // A successor has been written to already, and the drives must show that it has the rest.
@@ -26,7 +26,8 @@ void PlanJudge::judge_plan(const Plan& before) {
 }
 
 // A ceiling excuses missing rounds, so the plan must have had cause to set it, and must not lower it too far.
-void PlanJudge::judge_catching_up(const LogLayout& before, const LogLayout& layout) const {
+void PlanJudge::judge_catching_up(LogId log, const LogLayout& before) const {
+  const LogLayout& layout = plan().logs[log];
   check(!layout.is_feed || !layout.catching_up(), "never-lost", "{} was abandoned", layout.title());
   const auto remembers = [&](const Member& then) {
     return plan().machines[then.machine].up && plan().member(then.machine) == then;
@@ -35,8 +36,13 @@ void PlanJudge::judge_catching_up(const LogLayout& before, const LogLayout& layo
     const bool is_new = std::ranges::count(before.abandoned, old.epoch, &Abandoned::epoch) == 0;
     const auto& [members, code] = old.ensemble;
     const bool can_vouch = remembers(members[0]) || std::ranges::count_if(members, remembers) > code.n - code.w;
-    check(!is_new || !can_vouch, "never-lost", "{} was abandoned though its members could show its end",
-          layout.title());
+    if (!is_new || !can_vouch) continue;
+    Machines left = 0;
+    for (const Member& member : members) left |= remembers(member) ? bit_of(plan().machines[member.machine].name) : 0;
+    // The head may have saved the very next round, and they can neither deny that nor give it.
+    const bool has_cause =
+        !remembers(members[0]) && referee_.drives().has_decayed_on(left, {log, old.epoch}, layout.tail.first);
+    check(has_cause, "never-lost", "{} was abandoned though its members could show its end", layout.title());
   }
   if (layout.least_sure_end() < before.least_sure_end() && !scenario_.erasure) referee_.check_nothing_lost();
 }

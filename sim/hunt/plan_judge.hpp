@@ -18,7 +18,7 @@ class PlanJudge {
 
  private:
   const Plan& plan() const { return cluster_.plan(); }
-  void judge_catching_up(const LogLayout& before, const LogLayout& layout) const;
+  void judge_catching_up(LogId log, const LogLayout& before) const;
 
   const SimCluster& cluster_;
   const Scenario& scenario_;

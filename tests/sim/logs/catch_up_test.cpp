@@ -6,6 +6,7 @@
 #include "cluster/sim_cluster.hpp"
 #include "graph/graph_file.hpp"
 #include "hunt/narrator.hpp"
+#include "log/file_name.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -93,6 +94,26 @@ TEST_F(CatchUp, ARestartedHolderHandsOnWhatItHasWithoutItsPartner) {
   world.run_for(5s);
   EXPECT_EQ(saved(), 2000 + kDelay);
   EXPECT_TRUE(cluster.status()->logs.back().no_copy.empty());
+}
+
+TEST_F(CatchUp, ARoundThatHasDecayedOnTheOnlyFollowerThatHadItIsMadeAgainWithoutTheHead) {
+  start(kUnfed);
+  world.fabric().cut(holder(0).computer(), holder(2).computer());
+  holder(0).computer().drive().hang(Drive::Hang::writes);
+  world.run_for(50ms);
+  holder(0).computer().cut_power();
+  world.run_for(10ms);
+  Drive& drive = holder(1).computer().drive();
+  for (const auto& [path, bytes] : drive.snapshot()) {
+    if (LogFileName::parse(path.substr(path.rfind('/') + 1))) drive.flip_bit(path, 8 * bytes.size() - 1);
+  }
+  ASSERT_TRUE(world.run_until([&] { return !output().sealed.empty(); }, world.now() + 10s));
+  const Round decayed = output().tail.first;
+  EXPECT_GT(output().least_sure_end(), decayed);
+  world.run_for(10s);
+  EXPECT_GT(saved(), decayed + 9000);
+  EXPECT_FALSE(output().catching_up());
+  EXPECT_TRUE(output().lost.empty());
 }
 
 TEST_F(CatchUp, NoReadEndsWhileTheReplayIsShortOfWhatMayHaveBeenSaved) {
