@@ -19,6 +19,16 @@ Round Account::first_unseen(LogId log) const {
   return std::ranges::find_if(logs[log].frames, &Buffer::empty) - logs[log].frames.begin();
 }
 
+bool Account::may_outlive_deletion() const {
+  if (!deleted_knowing) return false;
+  const auto is_unknown = [&](const Position& stamp) { return !deleted_knowing->seen.includes(stamp); };
+  const auto has_unknown_rounds = [&](const auto& seal) {
+    const auto [log, end] = seal.first;
+    return is_unknown(seal.second) && end > deleted_knowing->ends.at(log);
+  };
+  return std::ranges::any_of(begun_in, is_unknown) || std::ranges::any_of(sealed_in, has_unknown_rounds);
+}
+
 void Account::compare(LogId log, Round round, ByteView frame, const char* who) {
   Buffer& first = logs[log].frames.at(round);
   if (first.empty()) first = Buffer::copy_of(frame);

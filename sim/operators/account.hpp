@@ -29,6 +29,12 @@ class Account {
     std::uint64_t yields_from = UINT64_MAX;  // An earlier order may prevail if wrong clocks gave it such a number.
   };
 
+  // What an order to delete the run knew of it.
+  struct Deletion {
+    Versions seen;            // By its last plan.
+    std::vector<Round> ends;  // By log: the furthest of that plan and the drives of the machines that were up.
+  };
+
   Account(RunId run, std::shared_ptr<const Graph> graph, const Catalog& catalog);
   Account(const Account&) = delete;
 
@@ -40,11 +46,9 @@ class Account {
   bool owes_output() const {
     return std::ranges::any_of(logs, [](const Log& log) { return log.owed_from != kForever; });
   }
-  // Whether some history has opened a log, or made a pin, of which the one that deleted the run had not heard.
-  bool may_outlive_deletion() const {
-    return deleted_knowing &&
-           std::ranges::any_of(begun_in, [&](const Position& stamp) { return !deleted_knowing->includes(stamp); });
-  }
+  // Whether some history has opened a log, made a pin or sealed rounds, of which the one that deleted the run had not
+  // heard.
+  bool may_outlive_deletion() const;
   std::string title(LogId log) const { return graph_->log(log).name + " of " + name; }
 
   // `who` has been told that the round is durable, and has these bytes.
@@ -54,10 +58,11 @@ class Account {
 
   std::vector<Log> logs;
   std::vector<Order> orders;
-  std::set<Position> begun_in;                  // The stamps of the plans that have opened an epoch or made a pin.
-  Versions last_seen;                           // By its last plan in etcd that was no tombstone.
-  std::map<std::uint64_t, Versions> deletions;  // That, as each order to delete it first showed.
-  std::optional<Versions> deleted_knowing;
+  std::set<Position> begun_in;  // The stamps of the plans that have opened an epoch or made a pin.
+  std::map<std::pair<LogId, Round>, Position> sealed_in;  // Of the first plan that had a log sealed up to there.
+  Deletion last_known;                                    // By its last plan in etcd that was no tombstone.
+  std::map<std::uint64_t, Deletion> deletions;            // As each order first showed.
+  std::optional<Deletion> deleted_knowing;
   std::vector<std::pair<Position, Round>> trims;    // By which plan, and under which retention.
   std::map<Position, Versions> retentions_knowing;  // What had been seen where each submission was taken.
   std::string name;                                 // As etcd last had it.

@@ -18,6 +18,27 @@ void note_beginnings(const Plan& plan, Account& account) {
   }
 }
 
+void note_ends(const Plan& plan, Account& account) {
+  account.last_known = {plan.seen};
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    account.sealed_in.try_emplace({log, plan.logs[log].tail.first}, plan.stamp());
+    account.last_known.ends.push_back(plan.logs[log].written_end());
+  }
+}
+
+void note_deletion(SimCluster& cluster, const Plan& tombstone, Account& account) {
+  const auto [entry, is_new] = account.deletions.try_emplace(tombstone.submitted_at, account.last_known);
+  if (is_new) {
+    Machines up = 0;
+    for (const Machine& machine : cluster.map().machines) up |= machine.up ? bit_of(machine.name) : 0;
+    const Stock stock(cluster, tombstone.run, *account.graph());
+    std::vector<Round>& ends = entry->second.ends;
+    ends.resize(account.logs.size());
+    for (LogId log = 0; log < ends.size(); ++log) ends[log] = std::max(ends[log], stock.end_on(up, log));
+  }
+  account.deleted_knowing = entry->second;
+}
+
 // A trim gives way to a longer retention that was asked for where nobody had heard of that trim.
 void allow_for_longer_retention(const Plan& plan, Account& account) {
   for (const Retention& asked : plan.retentions) {
@@ -73,10 +94,9 @@ void Ledger::judge_map(const Amnesia& amnesia) {
     check(plan.state != RunState::failed, "finishes", "{} failed: {}", plan.name, plan.failure);
     check(plan.state != RunState::deleted || account.doomed, "never-lost", "{} was deleted unasked", plan.name);
     account.has_tombstone |= plan.state == RunState::deleted;
-    if (plan.state == RunState::deleted && !account.deleted)
-      account.deleted_knowing = account.deletions.try_emplace(plan.submitted_at, account.last_seen).first->second;
+    if (plan.state == RunState::deleted && !account.deleted) note_deletion(cluster_, plan, account);
     if (plan.state == RunState::deleted) continue;
-    account.last_seen = plan.seen;
+    note_ends(plan, account);
     note_beginnings(plan, account);
     allow_for_longer_retention(plan, account);
     judge_trims(plan, account);

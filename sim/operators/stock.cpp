@@ -33,6 +33,16 @@ int Stock::copies_of_round(LogId log, Round round, ByteView frame) const {
   return most;
 }
 
+Round Stock::end_on(Machines drives, LogId log) const {
+  Round end = 0;
+  for (const auto& [key, epochs] : rounds_) {
+    for (const auto& [epoch, seen] : epochs) {
+      if (key.first == log && (seen.spread().machines() & drives) != 0) end = key.second + 1;
+    }
+  }
+  return end;
+}
+
 int Stock::copies_of_snapshot(Round cut, NodeId node) const {
   return snapshots_.contains({cut, node}) ? std::popcount(snapshots_.at({cut, node})) : 0;
 }

@@ -14,6 +14,7 @@ class Stock {
 
   // How many drives would have to be lost for it to be gone. An empty `frame` stands for any bytes.
   int copies_of_round(LogId log, Round round, ByteView frame) const;
+  Round end_on(Machines drives, LogId log) const;  // They have nothing of it from here on.
   int copies_of_snapshot(Round cut, NodeId node) const;
   std::set<Round> cuts() const;
 
