@@ -53,6 +53,8 @@ BUGS = {
         "log/erasure_coder.cpp", "matrix_[(shard - 1) * k + i]", "matrix_[i]"),
     "count what one returning disk has as saved": (
         "coordinator/logs/catch_up.cpp", "coverage.with_copies(2)", "coverage.with_copies(1)"),
+    "a write by way of a peer compares no revision": (
+        "cluster/store_bypass.cpp", "commit, key, expected,", "commit, key, also.empty() ? kAnyRevision : expected,"),
     "trust a torn tail": (
         "log/file_map.cpp", "looks_complete(file) && files_.contains(file.end)", "true"),
     "take a failed fsync for success": (
@@ -204,6 +206,8 @@ ANALYSTS_BUGS = {
 }
 
 SOURCES_BUGS = {
+    "never ask etcd by way of a peer": (
+        "cluster/store_bypass.cpp", "if (!answered) return try_a_way();", "if (!answered) return;"),
     "take frames from a source that was given up": (
         "log/append_session.cpp", "sender_.token != 0 && sender_.token != token", "false"),
     "take what a command prints from round 0 for the log's next rounds": (
