@@ -91,9 +91,10 @@ void absorb_pins(Plan& plan, const Plan& other) {
   }
 }
 
+// In any history that it has taken in, since the disks may have obeyed that.
 Round input_trimmed(const Plan& plan) {
   Round sum = 0;
-  for (const LogLayout& log : plan.logs) sum += log.is_feed ? log.trimmed : 0;
+  for (const LogLayout& log : plan.logs) sum += log.is_feed ? std::max(log.trimmed, log.reprieved.end()) : 0;
   return sum;
 }
 
@@ -124,7 +125,12 @@ void absorb_trim(Plan& plan, const Plan& other, LogId id) {
   Round reached = log.is_feed ? log.tail.first : log.written_end();
   if (const Segment* sealed_there = theirs.find_segment(log.tail.epoch); sealed_there != nullptr)
     reached = std::max(reached, std::min(sealed_there->rounds.end, log.written_end()));
-  log.trim(same_tail ? unwanted : std::min(unwanted, reached), held);
+  if (same_tail) reached = kForever;
+  const Round end = std::min(unwanted, reached);
+  if (end > log.trimmed) log.trimmed_under = theirs.trimmed_under;
+  log.trim(end, held);
+  log.reprieved.add(theirs.reprieved.within({0, reached}));
+  log.reprieved.add(theirs.pinned.missing(log.kept({end, std::min(theirs.trimmed, reached)})));
 }
 
 // A plan that has gone on keeps its input, since it may have let go of the checkpoint that stood in for that.

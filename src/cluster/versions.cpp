@@ -155,10 +155,11 @@ bool has_input_beyond(const Plan& one, const Plan& other) {
 
 Round retained_against(const Plan& one, const Plan& other, LogId log) {
   const Round trimmed = other.logs[log].trimmed;
+  const Round under = other.logs[log].trimmed_under.value_or(other.trimmed_under);
   Round first = kForever;
   for (const auto& [made, rounds] : one.retentions) {
-    if (!other.seen.includes(made) && rounds > other.trimmed_under)
-      first = std::min(first, trimmed - std::min(trimmed, rounds - other.trimmed_under));
+    if (!other.seen.includes(made) && rounds > under)
+      first = std::min(first, trimmed - std::min(trimmed, rounds - under));
   }
   return first;
 }

@@ -31,10 +31,21 @@ RoundSet LogLayout::kept(Rounds rounds) const {
   return left;
 }
 
-void LogLayout::trim(Round end, const RoundSet& held) {
+void LogLayout::trim(Round end, RoundSet held) {
+  if (!reprieved.empty()) reprieved.remove({0, end});
+  held.add(reprieved);
   end = std::max(end, trimmed);
   pinned = kept({0, end}).within(held);
   trimmed = end;
+}
+
+void LogLayout::end_reprieve(const RoundSet& gone) {
+  if (gone.empty()) return;
+  const Round end = std::max(gone.end(), trimmed);
+  reprieved.remove(gone);
+  pinned = gone.missing(kept({0, end}));
+  trimmed = end;
+  trimmed_under = 0;
 }
 
 bool LogLayout::is_held_by(MachineId id) const {

@@ -170,14 +170,20 @@ struct LogLayout {
   bool end_is_guessed = false;  // After a recovery, by `seal --accept-loss`.
   // Rounds beyond an output's end that a disk has brought back. They are copied, and join it once two disks have them.
   std::optional<Segment> returned;
+  std::optional<Round> trimmed_under;  // The retention that last moved `trimmed`, if that was noted.
+  // Another history has trimmed these, and a longer retention asks for them. They stay as far as the disks have them.
+  RoundSet reprieved;
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
-            borrowed, epoch_ends, end_is_guessed, last_written, returned)
+            borrowed, epoch_ends, end_is_guessed, last_written, returned, trimmed_under, reprieved)
   bool operator==(const LogLayout&) const = default;
 
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
-  // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`.
-  void trim(Round end, const RoundSet& held);
+  // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`, or from `end` on,
+  // reprieved.
+  void trim(Round end, RoundSet held);
+  // The other history's trim stands for these reprieved rounds. Nothing else is given up.
+  void end_reprieve(const RoundSet& gone);
   // How far the tail is known to have been written to.
   Round written_end() const {
     return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed});

@@ -36,7 +36,10 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, 
       unwanted = std::min(unwanted, round_now(plan, graph_.log(log).node));
     }
     unwanted = std::min(unwanted, cuts_.needed_from(part));
-    any |= unwanted > plan.logs[log].trimmed;
+    if (unwanted > plan.logs[log].trimmed) {
+      any = true;
+      plan.logs[log].trimmed_under = plan.options.retain;
+    }
     plan.logs[log].trim(unwanted, held);
   }
   if (any) plan.trimmed_under = std::min(plan.trimmed_under, plan.options.retain);

@@ -130,6 +130,12 @@ void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey
   RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
   missing.remove(layout.recompute);
   if (!layout.is_feed && !reports_.all_in()) return;  // Some machine may have a checkpoint to compute them from.
+  RoundSet trimmed_elsewhere = missing.within(layout.suspect);
+  trimmed_elsewhere.add(missing.within(layout.lost));
+  trimmed_elsewhere = trimmed_elsewhere.within(layout.reprieved);
+  for (const auto& [name, pin] : plan_.pins) trimmed_elsewhere.remove(pin.held);
+  layout.end_reprieve(trimmed_elsewhere);
+  for (RoundSet* each : {&missing, &layout.lost}) each->remove(trimmed_elsewhere);
   layout.lost.add(missing.within(layout.suspect));
   if (!layout.suspect.empty()) layout.suspect.remove(kept);
   layout.suspect.add(layout.lost.missing(missing));

@@ -31,11 +31,29 @@ Plan with_progress(Plan plan, const OpenRuns& runs) {
   return plan;
 }
 
-// Until the run goes on, it can still go to a version that has all the input, or else to the one that was fed last.
-bool takes_the_name(const Plan& version, const Plan& plan) {
+// Whether the machines that followed that version have probably deleted input that the plan counts on.
+bool has_undermined(const PlanFile& file, const Plan& plan) {
+  const auto was_away = [&](const Holder& holder) {
+    const MachineId then = file.cluster.find_machine(plan.machines[holder.machine].name);
+    return then == kNoMachine || !file.cluster.machines[then].up;
+  };
+  for (LogId feed = 0; feed < std::min(file.plan.logs.size(), plan.logs.size()) && plan.logs[feed].is_feed; ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    const Round end =
+        std::min(file.plan.logs[feed].trimmed, log.tail.state == TailState::idle ? log.tail.first : kForever);
+    if (end <= log.trimmed) continue;
+    const Segment last = log.segment_of(end - 1);
+    if (std::ranges::count_if(last.holders, was_away) < last.code.k) return true;
+  }
+  return false;
+}
+
+// Until the run goes on, it can still go to a version that has all the input and is surer to go on, or else to the one
+// that was fed last.
+bool takes_the_name(const Plan& version, const PlanFile& file, const Plan& plan) {
   if (!plan.unproven || plan.state == RunState::deleted) return false;
   const bool has_more = has_input_beyond(version, plan);
-  if (!has_input_beyond(plan, version) && has_more) return true;
+  if (!has_input_beyond(plan, version)) return has_more || has_undermined(file, plan);
   return has_more && last_fed_at(version) > last_fed_at(plan);
 }
 
@@ -423,7 +441,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   std::stable_partition(kin.begin(), kin.end(), [&](RunId id) { return !has_unknown_tail(version, map.runs.at(id)); });
   const auto heir = std::ranges::find_if(kin, [&](RunId id) { return reconcile(version, id, next, runs); });
   if (heir != kin.end() && *heir == run) return;
-  if (heir == kin.end() && takes_the_name(version, with_progress(plan, runs))) {
+  if (heir == kin.end() && takes_the_name(version, *inquiry_->file, with_progress(plan, runs))) {
     Plan lesser = std::exchange(plan, version);
     fence(plan, next.sequence() + 1);
     std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);

@@ -91,7 +91,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
                                     : ties.may_trim && trimmer_.trim(plan, reports, ties.held, loop_.now()))
     plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) {
-    if (!log.borrowed) log.pinned = log.pinned.within(ties.held);
+    if (!log.borrowed && !log.pinned.empty()) log.trim(0, ties.held);
   }
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
   for (auto& [name, pin] : plan.pins) {

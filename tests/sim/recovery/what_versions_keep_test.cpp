@@ -88,6 +88,102 @@ TEST_P(AMissedOrder, KeepsItsRoundsThoughTheOtherHistoryHasTrimmedThem) {
 INSTANTIATE_TEST_SUITE_P(PinFedAndEmptied, AMissedOrder,
                          testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
 
+// The west's retention is longer than the run's first, but would not have kept what the east went on to trim.
+TEST_F(Wings, ATrimGivesWayOnlyToALongerRetentionThanItWasMadeUnder) {
+  do_without_a_feed();
+  cluster.add_machines(6);
+  const auto run_to = [&](Round rounds, Round retain) {
+    options = {.clock = {Pacing::greedy, 100}, .retain = retain, .stride = 100};
+    options.rounds = rounds;
+    resume();
+    world.run_for(12s);
+  };
+  run_to(500, 10);
+  ASSERT_GT(log(0).trimmed, 0U);
+  snapshot = world.etcd().snapshot();
+  leave_on(east);
+  run_to(1500, 300);
+  const Round shown = status().logs[0].trimmed;
+  ASSERT_GT(shown, 800U);
+  turn_to_the_west();
+  run_to(1000, 200);
+  order(Verb::stop, "pair");
+  Round least = kForever;
+  cluster.on_new_plan = [&](const Plan& plan) {
+    if (cluster.map().phase == Phase::normal && plan.fenced_at != 0) least = std::min(least, plan.logs[0].trimmed);
+  };
+  meet();
+  cluster.on_new_plan = nullptr;
+  EXPECT_EQ(least, shown);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+}
+
+// The east has all the copies, and trims them. Others, which do not know, are then told to keep everything.
+struct ALateRetention : Wings {
+  void give_it_to(const Group& group) {
+    cluster.add_machines(6);
+    for (const Group& each : {all(), east}) leave_on(each);
+    for (const Rounds rounds : {Rounds{0, kCommon}, Rounds{kCommon, 900}}) {
+      resume();
+      feed_slowly(rounds, 'c');
+      order(Verb::stop, "pair");
+    }
+    const auto begins_at = [](const std::string& path, Round round) {
+      const auto file = LogFileName::parse(path.substr(path.rfind('/') + 1));
+      return file && file->log == kFeed && file->first == round;
+    };
+    Drive::Image first_files = cluster.machine("m0").computer().drive().snapshot();
+    std::erase_if(first_files, [&](const auto& file) { return !begins_at(file.first, 0); });
+    resume();
+    snapshot = world.etcd().snapshot();
+    options.retain = 100;
+    resume();
+    feed_slowly({900, 1200}, 'c');
+    ASSERT_GT(log(kFeed).trimmed, 900U);
+    restart_with(snapshot, group);
+    for (const std::string& name : east) {  // Of their removals, this is the one that outlasts the power cut.
+      Drive& drive = cluster.machine(name).computer().drive();
+      Drive::Image disk = drive.snapshot();
+      disk.insert(first_files.begin(), first_files.end());
+      std::erase_if(disk, [&](const auto& file) { return begins_at(file.first, kCommon); });
+      drive.restore(disk);
+    }
+    options.retain = kForever;
+    cluster.submit(graph, options, 3s, "pair");  // One machine carries it out, but cannot confirm it.
+  }
+};
+
+TEST_F(ALateRetention, KeepsWhatIsLeftAndCallsTheRestTrimmed) {
+  give_it_to({"m3"});
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_EQ(read(kFeed, {0, kCommon}), frames({0, kCommon}, 'c'));
+  EXPECT_THAT(read(kFeed, {kCommon, kCommon + 1}), testing::HasSubstr("trimmed"));
+  feed_slowly({1200, 1300}, 'c');
+  EXPECT_EQ(read(kFeed), frames({900, 1300}, 'c'));
+  EXPECT_EQ(status().logs[kOutput].committed, 1300 + kDelay);
+  EXPECT_THAT(status().problems, IsEmpty());
+}
+
+TEST_F(ALateRetention, HidesNoLossOfPinnedRounds) {
+  give_it_to({"m3"});
+  cluster.ask({Verb::stop, cluster.plan().run}, 3s);
+  leave_on(west);
+  pin({700, 800});
+  meet();
+  ASSERT_EQ(status().pins.size(), 1U);
+  EXPECT_THAT(read(kFeed, {700, 800}), testing::HasSubstr("lost every copy"));
+}
+
+// The west has abandoned the output that the east went on with, and could make it again only from deleted input.
+TEST_F(ALateRetention, CostsNoSavedOutputAndLetsTheRunGoOn) {
+  give_it_to(west);
+  meet();
+  chosen = {"pair"};
+  feed_slowly({1200, 1300}, 'c');
+  EXPECT_EQ(read(kOutput, {1200, 1300}), output_for(frames({0, 1300}, 'c')).substr(1200 * kFrameBytes));
+}
+
 // The parameter is what the west is fed: the east's bytes again, or others.
 struct OrdersOfAFork : Wings, testing::WithParamInterface<char> {
   void give_the_east(const std::function<void()>& an_order) {
@@ -185,6 +281,34 @@ TEST_P(ADeletion, SparesOutputThatItDidNotKnowOf) {
   ASSERT_EQ(saved_later.size(), 100 * kFrameBytes);
   meet_again();
   EXPECT_THAT(read_each(0, {100, 200}), ElementsAre(saved_later));
+}
+
+// No other history has opened a log. Two members only went on in the first epoch, and sealed it.
+TEST_P(ADeletion, SparesLaterRoundsOfAnEpochThatItKnew) {
+  do_without_a_feed();
+  cluster.add_machines(4);
+  options.clock.rate = 100;
+  options.machines = 4;
+  resume();
+  const Group ahead{member(0, 0).computer().name(), member(0, 1).computer().name()};
+  Group behind = all();
+  std::erase_if(behind, [&](const std::string& name) { return std::ranges::count(ahead, name) > 0; });
+  for (const std::string& name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::writes);
+  world.run_for(300ms);
+  order(Verb::stop, "pair");
+  ASSERT_EQ(log(0).sealed.size(), 1U);
+  const Rounds last{log(0).tail.first - 10, log(0).tail.first};
+  const std::string saved_last = read(0, last);
+  ASSERT_EQ(saved_last.size(), last.count() * kFrameBytes);
+  cut_all_power();
+  for (const std::string& name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::nothing);
+  restart_with({}, behind);
+  recover(2);
+  order(Verb::stop, "pair");
+  order(Verb::remove, "pair");
+  world.run_for(10s);
+  meet_again();
+  EXPECT_THAT(read_each(0, last), ElementsAre(saved_last));
 }
 
 TEST_P(ADeletion, StandsAgainstMachinesThatHaveOnlyServedAnOldSnapshot) {
