@@ -59,6 +59,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Faults on real machines](frames/faults-on-real-machines.md)
 - [The whole array](frames/the-whole-array.md)
 - [One host, after the crew, the fixed cuts and the policy](frames/one-host-after-the-crew.md)
+- [The whole array on one host](frames/the-array-on-one-host.md)
 - [Catching up, and a machine's cost among many](frames/catching-up-and-growth.md)
 - [Figures of earlier commits](frames/earlier-figures.md)
 - [Nodes see only shared memory; a relay owns the sockets](frames/relay-or-sockets-in-nodes.md)

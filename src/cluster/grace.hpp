@@ -17,11 +17,15 @@ inline Duration grace_for_logs(std::size_t logs) {
 inline Duration grace_for_logs(const ClusterMap& map) {
   std::size_t live = 0;
   std::size_t most = 0;  // Runs that have ended cost far less, and many may be open.
+  std::size_t parts = 0;
   for (const auto& [run, plan] : map.runs) {
+    if (plan.under_way()) parts += plan.logs.size() * std::min<std::size_t>(Code::kWidest, map.machines.size());
     live += plan.under_way() ? plan.logs.size() : 0;
     most = std::max(most, plan.logs.size());
   }
-  return grace_for_logs(std::max(live, most));
+  // Far fewer are enough to slow a machine that holds a part of each.
+  constexpr std::size_t kFewerIfHeld = 512;
+  return grace_for_logs(std::max({live, most, parts / std::max<std::size_t>(1, map.machines.size()) + kFewerIfHeld}));
 }
 
 // A machine that starts a node is sent its backlog by all its peers at once, and for that long it seems out of their

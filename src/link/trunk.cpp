@@ -18,6 +18,7 @@ constexpr std::size_t kAmpleBytes = 256 * kKiB;     // For a link so deep that i
 constexpr std::uint32_t kUnnoticedShare = 64;       // Of its lead.
 constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
 constexpr std::size_t kCachedRingBytes = 4 * kMiB;  // A slot of a larger ring has left the cache by its next turn.
+constexpr std::size_t kWorthAnEntryBytes = 256;     // Each link in a message costs both ends several cache misses.
 constexpr Duration kTimerSlack = 2500us;
 constexpr double kShortestWindowS = 0.3;  // Far longer than a sound round trip.
 constexpr Duration kBacklogStep =
@@ -119,7 +120,8 @@ void Trunk::beat() {
 
 Round Trunk::frames_to_gather(const End& end) const {
   const Round ample = std::min<Round>(kAmpleBytes / round_bytes_, end.lead / kUnnoticedShare);
-  return std::clamp<Round>(std::max<Round>(kEnoughBytes / round_bytes_, ample), 1, end.most_held);
+  const Round enough = std::max(kEnoughBytes / round_bytes_, kWorthAnEntryBytes / end.ring.place().frame_bytes);
+  return std::clamp<Round>(std::max(enough, ample), 1, end.most_held);
 }
 
 void Trunk::set_gathering(Gathering gathering) {

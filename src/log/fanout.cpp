@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "log/shifts.hpp"
+
 namespace tidelock {
 namespace {
 constexpr Duration kBusyPeriod = 20ms;
@@ -133,7 +135,7 @@ void Fanout::seek_witnesses(Round end) {
   // One that has yet to make up for the last time is not waited for again.
   if (synced_ends(false)[links_.size()] < asked_to_witness_) return ask_witnesses();
   if (std::exchange(awaits_slowest_, true)) return;
-  access_.loop.after(kSlowestPatience, life_.guard([this, end] {
+  access_.loop.after(kSlowestPatience * shifts_for(access_.directory, tail_.ensemble), life_.guard([this, end] {
     awaits_slowest_ = false;
     witnessed_end() < end ? ask_witnesses() : seek_witnesses(std::exchange(to_witness_, 0));
   }));

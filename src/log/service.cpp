@@ -4,7 +4,9 @@ namespace tidelock {
 namespace {
 constexpr Duration kTickPeriod = 500ms;
 constexpr Duration kUseMemory = 5s;
-constexpr std::size_t kWorthAnAnswerBytes = 64 * kKiB;
+// A batch of this size goes by itself, which spares a copy. Smaller ones go together: an answer takes several turns of
+// the loop, so where those are long, a reader that got one batch each time would never catch up.
+constexpr std::size_t kWorthAnAnswerBytes = kLogBatchBytes / 2;
 
 // Such a file is a stray, and must not decide the size of the records in the others.
 bool contradicts(const LogFileName& name, const LogLayout& log) {

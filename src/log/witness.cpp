@@ -6,6 +6,7 @@ namespace tidelock {
 namespace {
 constexpr const char* kFileName = "witnessed";
 constexpr Duration kReadRetry = 1s;
+constexpr int kMarksPerMs = 64;  // Each save copies them all, so a file of hundreds rests after it.
 }  // namespace
 
 Witness::Witness(Loop& loop, Disk& disk, RunId run, std::function<void(LogId)> on_change)
@@ -63,7 +64,7 @@ void Witness::saved(const Marks& marks, DiskResult result) {
   disk_full_ = result == DiskResult::full;
   if (!disk_full_) synced_ = marks;
   for (const LogId log : changed) on_change_(log);
-  loop_.after(disk_full_ ? kFullDiskRetry : 0ms, life_.guard([this] {
+  loop_.after(disk_full_ ? kFullDiskRetry : std::ssize(marks) / kMarksPerMs * 1ms, life_.guard([this] {
     saving_ = false;
     save();
   }));

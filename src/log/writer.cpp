@@ -1,6 +1,7 @@
 #include "log/writer.hpp"
 
 #include "core/wire.hpp"
+#include "log/shifts.hpp"
 
 namespace tidelock {
 namespace {
@@ -63,15 +64,17 @@ void LogWriter::send_in_time() {
 }
 
 Duration LogWriter::time_to_gather() const {
-  const Duration period = layout().is_feed ? kFeedPeriod : kOutputPeriod;
+  const int shifts = shifts_for(access_.directory, layout().tail.ensemble);
+  const Duration period = layout().is_feed ? kFeedPeriod * shifts : kOutputPeriod;
   // A head that is late may have more messages than it can handle, so it gets fewer, and fuller ones.
   const Duration interval = unacked_.size() <= kUsuallyInFlight       ? period
                             : unacked_.size() == kUsuallyInFlight + 1 ? 32ms
                                                                       : 96ms;
-  const Duration wait = sent_at_ + interval - access_.loop.now();
+  const Duration wait = sent_at_ + std::max(period, interval) - access_.loop.now();
   if (wait <= 0ms || !layout().is_feed) return wait;
-  // To the nearest multiple of the period, by a clock that all senders share.
-  return wait + period / 2 - (access_.loop.unix_time() + wait + period / 2) % period;
+  // To its shift's nearest turn, by a clock that all senders share.
+  const auto shift = static_cast<int>(std::size_t{log_} * shifts / access_.directory.logs.size());
+  return wait + period / 2 - (access_.loop.unix_time() + kFeedPeriod * shift + wait + period / 2) % period;
 }
 
 // A later recovery may never have heard of that epoch, and may go on with a lower one.

@@ -11,7 +11,8 @@ namespace tidelock {
 namespace {
 
 constexpr double kLeastNodesPerCore = 8;
-constexpr double kMostRoundingLoss = 0.15;  // Of a machine's share of the cores.
+constexpr double kMostRoundingLoss = 0.15;   // Of a machine's share of the cores.
+constexpr std::size_t kLinksPerWakeUp = 32;  // To look at so many takes as long as to wake.
 
 // Left to the kernel's scheduler, such a node spends half of its time waking its neighbours one by one.
 bool has_hub(const Graph& graph, const Plan& plan, MachineId self) {
@@ -81,17 +82,19 @@ Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
   Load before;
   Load mine;
   Load all;
+  std::size_t wake_ups = 0;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
     const MachineId where = plan.placement[node];
     if (where != self && (machine.core_set == 0 || plan.machines[where].core_set != machine.core_set)) continue;
     if (where < self) before += loads[node];
     if (where == self) mine += loads[node];
     all += loads[node];
+    wake_ups += 1 + (graph.nodes[node].inputs.size() + graph.nodes[node].links.size()) / kLinksPerWakeUp;
   }
-  nodes_per_core = all.nodes / machine.cores;
+  nodes_per_core = (all.nodes > machine.cores ? static_cast<double>(wake_ups) : all.nodes) / machine.cores;
   if (machine.core_set == 0 || plan.options.clock.pacing == Pacing::barrier) return;
   if (mine.nodes < kLeastNodesPerCore) return;
-  if (nodes_per_core < kLeastNodesPerCore && !has_hub(graph, plan, self)) return;
+  if (all.nodes / machine.cores < kLeastNodesPerCore && !has_hub(graph, plan, self)) return;
 
   const double ns_per_core = all.work_ns / machine.cores;
   const double begin = before.work_ns / ns_per_core;

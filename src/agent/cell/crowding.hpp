@@ -22,7 +22,9 @@ struct Branch {
 struct Crowding {
   Crowding(const Graph& graph, const Plan& plan, MachineId self);
 
-  double nodes_per_core = 0;  // Counting those of other agents that share the cores.
+  // For the length of a tick. It counts those of other agents that share the cores. Where nodes share a core, one with
+  // many links counts as several.
+  double nodes_per_core = 0;
   std::uint32_t first_core = 0;
   std::uint32_t cores = 0;       // 0 if it is not crowded, and the kernel is left to it.
   std::vector<Branch> branches;  // In the cell that begins in the plan's generation.

@@ -1,5 +1,7 @@
 #include "agent/cell/history.hpp"
 
+#include "cluster/cut_load.hpp"
+
 namespace tidelock {
 namespace {
 constexpr double kLeastS = 2;                         // Between two cuts, and until a failure is noticed.
@@ -11,8 +13,9 @@ constexpr double kMostFrames = 1 << 24;
 std::map<LinkId, std::uint32_t> size_histories(const Graph& graph, const CutShape& shape, const Plan& plan,
                                                MachineId self, std::uint64_t budget_bytes) {
   if (!plan.confines_failures()) return {};
-  const auto state_bytes =
-      static_cast<double>(std::ranges::max_element(graph.nodes, {}, &NodeSpec::state_bytes)->state_bytes);
+  CutLoad load(graph, plan);
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) load.add(node);
+  const auto state_bytes = static_cast<double>(load.bytes());
   const double margin = plan.expected_rate(graph) * (kLeastS + state_bytes / kStateBytesPerS);
   const Round depth = shape.depth();
   std::map<LinkId, std::uint32_t> frames;

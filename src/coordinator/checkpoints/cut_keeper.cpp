@@ -3,6 +3,8 @@
 #include <bit>
 #include <set>
 
+#include "cluster/cut_load.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -52,8 +54,7 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
     }
     const Duration period = std::max(kShortestPeriod * (1 + shape_.parts / 8),
                                      std::min(from_seconds(held_bytes / kHeldBytesPerS), kLongestPeriodForFrames));
-    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, period),
-                      std::max(kShortestSavePeriod, from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS))});
+    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, period), kShortestSavePeriod});
   }
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
@@ -432,7 +433,10 @@ Round CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress)
     reading.front = std::max(reading.front, passed);
     reading.back = std::min(reading.back, passed);
   }
-  part.schedule.expect(plan.expected_rate(*graph_), 3 * plan.report_period());
+  CutLoad load(*graph_, plan);
+  for (const NodeId node : part.nodes) load.add(node);
+  part.save_period = std::max(kShortestSavePeriod, from_seconds(static_cast<double>(load.bytes()) / kSavedBytesPerS));
+  part.schedule.expect(plan.expected_rate(*graph_), 3 * plan.report_period(), load.bytes());
   all_heard ? part.schedule.note(loop_.now(), reading, plan.options.clock.rate) : part.schedule.lose_track();
   return reading.front;
 }

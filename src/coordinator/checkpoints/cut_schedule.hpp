@@ -29,8 +29,8 @@ class CutSchedule {
     Round back = 0;   // that all have,
     Round done = 0;   // and that has come to something.
   };
-  // Gives the first period. `notice` is how long the nodes may go without a directive.
-  void expect(double rate, Duration notice);
+  // Gives the first period. `notice` is how long the nodes may go without a directive, and `load_bytes` a CutLoad.
+  void expect(double rate, Duration notice, std::uint64_t load_bytes = 0);
   void note(Time now, const Reading& reading, double scheduled_rate);
   // The front will jump, which says nothing of the rate.
   void lose_track() {
@@ -45,7 +45,8 @@ class CutSchedule {
 
   std::uint32_t most_pending_;
   Round least_period_;
-  Duration interval_;
+  Duration least_interval_;
+  Duration interval_ = least_interval_;
   bool is_costly_;
   Round period_ = 0;
   std::optional<Time> changed_at_;  // Nothing while the period is a guess.

@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::size_t kMostWorkers = 2;                // So that one large run does not keep a small one waiting.
 constexpr std::size_t kWorthSharingBytes = 32 * kKiB;  // Fewer take less time than it takes to wake a thread.
+// A trip to a log on this machine is several tasks, each posted by the last. They must not take a long turn apiece.
+constexpr Duration kLongTurn = 10ms;
+constexpr int kMostPasses = 4;
 
 std::mt19937_64 seeded_generator() {
   std::random_device device;
@@ -67,10 +70,14 @@ EventLoop::~EventLoop() {
 void EventLoop::run() {
   while (!std::exchange(stopping_, false)) {
     wait(prepare_to_sleep());
+    const Time began = now();
     run_watches();
     run_timers();
-    run_posted();
-    run_all(turn_end_);
+    for (int pass = 0; pass < kMostPasses; ++pass) {
+      run_posted();
+      run_all(turn_end_);
+      if (stopping_ || now() - began < kLongTurn) break;
+    }
   }
 }
 

@@ -217,5 +217,36 @@ TEST_F(Credits, CreditForFramesThatWereNeverSentIsRefused) {
   EXPECT_EQ(near.room(), kBound);
 }
 
+TEST_F(Credits, AThousandThinLinksGatherMoreBytesEachThanTheirEntriesTake) {
+  constexpr std::uint64_t kRoom = 8 * kKiB;
+  std::deque<Message> frames;
+  std::deque<Message> credits;
+  std::deque<Trunk> trunks;
+  std::vector<Ring> rings;
+  const auto join = [&](std::deque<Message>& sent, BellId writer, BellId reader) {
+    const auto region = std::make_shared<SimRegion>(1001 * kRoom);
+    Trunk& trunk = trunks.emplace_back(loop, region);
+    trunk.on_gathering = [] {};
+    rings.clear();
+    for (LinkId link = 1; link <= 1000; ++link) {
+      const RingPlace place{link * kRoom, link * kRoom + 1024, 256, 16, writer, reader};
+      trunk.add({link, 0, rings.emplace_back(*region, place).place(), 128, 0});
+    }
+    auto wire = std::make_unique<Wire>(sent);
+    Wire* const attached = wire.get();
+    trunk.attach(std::move(wire));
+    return attached;
+  };
+  join(credits, kRelayBell, kFirstNodeBell);
+  join(frames, kFirstNodeBell, kRelayBell)->on_message(credits.front());
+  frames.clear();
+  Round written = 0;
+  while (frames.empty() && ++written < 256) {
+    for (Ring& ring : rings) ring.publish_written(written);
+    trunks.back().flush_if_enough();
+  }
+  EXPECT_EQ(written, 16U);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -72,5 +72,16 @@ TEST(EventLoop, ASignalBecomesATask) {
   loop.run();
 }
 
+TEST(EventLoop, AShortChainOfTasksWaitsForOnlyOneLongTurn) {
+  EventLoop loop;
+  int turns = 0;
+  const Ticker slow(loop, 0ms, [&] {
+    std::this_thread::sleep_for(11ms);
+    if (++turns == 1) loop.post([&] { loop.post([&] { loop.stop(); }); });
+  });
+  loop.run();
+  EXPECT_EQ(turns, 1);
+}
+
 }  // namespace
 }  // namespace tidelock

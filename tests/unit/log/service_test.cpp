@@ -206,5 +206,20 @@ TEST_F(LongLog, IsReadUpToTheEndOfAPin) {
   EXPECT_EQ(next, kPinned.end);
 }
 
+// With one batch an answer, a pump whose loop is slow would fall further behind for ever.
+TEST_F(LogServices, AReaderBesideTheHeadGetsItsBacklogInOneAnswer) {
+  constexpr Round kPush = 80 * kKiB / kFrameBytes;
+  for (int batch = 0; batch < 8; ++batch) {
+    writer->push(Buffer(std::string(kPush * kFrameBytes, 'x')));
+    ASSERT_TRUE(world.run_until([&] { return writer->settled(); }, world.now() + 20s));
+  }
+  Round end = 0;
+  agents[0]
+      ->emplace<LogReader>(LogAccess{agents[0]->loop(), agents[0]->network(), known[0], 0}, 0)
+      .read({0, kForever}, [&](const Frames& frames) { end = frames.end(); });
+  world.run_for(1s);
+  EXPECT_EQ(end, 8 * kPush);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

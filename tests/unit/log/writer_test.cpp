@@ -56,5 +56,18 @@ TEST_F(Writer, CutsAFeedsBatchesAtMultiplesOfThePeriodWheneverItBegan) {
   EXPECT_EQ(batches, (std::vector<Round>{1, 10, 16, 13}));
 }
 
+TEST_F(Writer, FeedsTakeTurnsOnlyWhereEachMachineHasAPartOfHundreds) {
+  directory.logs[0].is_feed = true;
+  directory.logs.resize(256, directory.logs[0]);
+  const auto batches_in_a_trickle = [&] {
+    for (int i = 0; i < 40; ++i) push(1), world.run_for(1ms);
+    world.run_for(1s);
+    return std::exchange(batches, {});
+  };
+  EXPECT_EQ(batches_in_a_trickle(), (std::vector<Round>{1, 39}));
+  directory.machines.resize(8);
+  EXPECT_GE(batches_in_a_trickle().size(), 3U);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "agent/cell/crowding.hpp"
 #include "graph/graph_file.hpp"
 
 namespace tidelock {
@@ -124,6 +125,23 @@ TEST(CrowdedWiring, LeavesLinksThatAreTooDeepToBorrowToClocksThatHaveASchedule) 
   EXPECT_TRUE(has_branches(1024, {}));
   EXPECT_TRUE(has_branches(1024, {.rate = 1e6}));
   EXPECT_TRUE(has_branches(1024, {Pacing::greedy, 8000}));
+}
+
+TEST(WideNodes, CountAsSeveralOnlyWhereTheyShareACore) {
+  std::string text = R"(name = "wide"
+node = [{ name = "a", stage = "noise", params = { seed = 1 } }, { name = "b", stage = "mix", params = { seed = 2 } }]
+output = [{ name = "out", from = "b" }]
+)";
+  for (int link = 0; link < 256; ++link) text += "[[link]]\nfrom = 'a'\nto = 'b'\n";
+  const Graph graph = parse_graph(text, "wide.toml", built_in_stages());
+  const auto nodes_per_core = [&](std::uint32_t cores) {
+    Plan plan;
+    plan.machines = {{.cores = cores}};
+    plan.placement = {0, 0};
+    return Crowding(graph, plan, 0).nodes_per_core;
+  };
+  EXPECT_EQ(nodes_per_core(1), 18);
+  EXPECT_EQ(nodes_per_core(2), 1);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "coordinator/checkpoints/cut_keeper.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "graph/graph_file.hpp"
@@ -94,6 +95,40 @@ TEST(RetainedCuts, AreSpreadOverWhatIsRetained) {
 
 TEST(RetainedCuts, AreTheOldestAndTheNewestFewWhileTrimmingLags) {
   EXPECT_EQ(retained_when_trimmed_to(150), (std::vector<Round>{200, 700, 800, 900, 1000}));
+}
+
+// Of 384 nodes with 4 MiB of state each, at 100 rounds/s.
+Round first_period_on(MachineId machines, HostId hosts) {
+  std::string text = "name = 'many'\nrate = 100\n[[output]]\nname = 'out'\nfrom = 'n0'\n";
+  Plan plan;
+  for (NodeId node = 0; node < 384; ++node) {
+    text += fmt::format(
+        "[[node]]\nname = 'n{0}'\nstage = 'mix'\nparams.seed = 1\n[[link]]\nfrom = 'n{0}'\nto = 'n{1}'\n"
+        "frame = 4\ndelay = 1\nbound = 2\n",
+        node, (node + 1) % 384);
+    plan.placement.push_back(node % machines);
+  }
+  Graph graph = parse_graph(text, "many.toml", built_in_stages());
+  for (NodeSpec& node : graph.nodes) node.state_bytes = 4 * kMiB;
+  for (MachineId id = 0; id < machines; ++id)
+    plan.machines.push_back({.name = std::to_string(id), .host = 1 + id % hosts});
+  plan.state = RunState::running;
+  plan.options.clock.rate = 100;
+  plan.home = plan.placement;
+  plan.logs.resize(1);
+  World world{1, Weather{}};
+  Loop& loop = world.add_computer("a").spawn("agent").loop();
+  ClusterMap map{{.machines = plan.machines}};
+  FailureDetector detector(loop, map, 0);
+  detector.update(map);
+  CutKeeper keeper{loop, std::make_shared<Graph>(graph)};
+  keeper.update(plan, {detector, map, plan.run}, {.logs = {{}}, .nodes = std::vector<NodeReport>(384)});
+  return keeper.directives()[0].period;
+}
+
+TEST(ManyStates, AreCutLessOftenTheMoreOfThemOneHostHas) {
+  EXPECT_LE(first_period_on(384, 384), 64U);
+  EXPECT_EQ(first_period_on(8, 1), 256U);
 }
 
 }  // namespace
