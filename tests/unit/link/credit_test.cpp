@@ -230,7 +230,7 @@ TEST_F(Credits, AThousandThinLinksGatherMoreBytesEachThanTheirEntriesTake) {
     rings.clear();
     for (LinkId link = 1; link <= 1000; ++link) {
       const RingPlace place{link * kRoom, link * kRoom + 1024, 256, 16, writer, reader};
-      trunk.add({link, 0, rings.emplace_back(*region, place).place(), 128, 0});
+      trunk.add({link, {}, rings.emplace_back(*region, place).place(), 128, 0});
     }
     auto wire = std::make_unique<Wire>(sent);
     Wire* const attached = wire.get();
