@@ -39,6 +39,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Stragglers: look where the frames pile up](recovery/stragglers.md)
 - [One policy: take no more than the fault calls for](recovery/one-policy.md)
 - [Feeds on slow paths, and the wait for a new head](recovery/slow-paths.md)
+- [Two readings of the clock: why no slow machine was relieved](recovery/two-readings-of-the-clock.md)
 - [Replacing a coordinator sooner](recovery/replacing-a-coordinator-sooner.md)
 - [The disk stops the agent after a failed sync; its callers do not](recovery/failed-syncs.md)
 - [A shortage is waited out, unless the graph never started](recovery/shortages.md)

@@ -58,13 +58,4 @@ With real processes on one very busy host, 8 machines and 4 feeds, two runs each
 
 The changes were not measured apart.
 
-## Among busy machines it does not act
-
-In that last case the right machine was accused from 0.9 s on, and every accusation was dropped. No machine loses work for slowness while half of all have lately stood still for 40 ms, since machines on a starved host stand out in turn.
-The simulator's agents never stand still by themselves, so its tests had not shown that.
-
-On 499 real machines of 3 cores, no remedy for slowness fired either. One remote feed was up to 8.6 s late, for two minutes, and one whose sender was beside its head fell 10 s behind. The same rule is the likely cause, but that run did not record the agents' stalls.
-There is a second flaw. A pause is charged by a third of the limit at most, while the burst after it is credited in full, so a path that goes in long bursts may never be found.
-
-`experiments/failover/late-feeds.patch` is meant to mend all three, and is untested. With its part for bursts alone, `ASendersOwnMachineLosesItsWorkIfItsCardIsTheSlowOne` was left with a backlog, and we did not find out why.
-It waits until 2.5 s are lost, since among 499 a moved engine took 5 s to get back, and several feeds that were 1 to 3 s late made that up by themselves.
+Nothing was moved in that last case since [no remedy for slowness worked with real processes.](two-readings-of-the-clock.md)

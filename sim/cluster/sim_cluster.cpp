@@ -57,6 +57,7 @@ SimCluster::~SimCluster() {
 void SimCluster::add_machines(std::size_t count, AgentConfig config) {
   for (std::size_t i = 0; i < count; ++i) {
     Computer& computer = world_.add_computer("m" + std::to_string(machines_.size()));
+    computer.reading_takes = 1ns;
     config.name = computer.name();
     config.address = computer.address();
     machines_.emplace_back(computer, workload_, config).start();

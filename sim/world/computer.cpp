@@ -57,7 +57,7 @@ Duration Computer::ticked() const {
   return Duration(static_cast<std::int64_t>(static_cast<double>(world_.now().count()) * clock_rate_));
 }
 
-Time Computer::now() const { return boot_offset_ + ticked(); }
+Time Computer::now() { return (boot_offset_ += reading_takes) + ticked(); }
 Duration Computer::unix_time() const { return unix_offset_ + ticked(); }
 
 Time Computer::true_time_after(Duration delay) const {

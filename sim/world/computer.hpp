@@ -35,7 +35,8 @@ class Computer {
   Sickness sickness;
   bool short_of_memory = false;  // Its agent can make no shared memory, and start no node.
 
-  Time now() const;  // Drifts, and starts anywhere at each boot.
+  Duration reading_takes{};  // So that, as on a real clock, no two readings of `now` need be the same.
+  Time now();                // Drifts, and starts anywhere at each boot.
   Duration unix_time() const;
   void jump_unix_time(Duration by) { unix_offset_ += by; }
   // A true time by which this clock will have advanced by `delay`.

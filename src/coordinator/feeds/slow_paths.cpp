@@ -7,9 +7,7 @@ namespace tidelock {
 namespace {
 
 // journal/recovery/slow-paths.md has the measurements behind these.
-constexpr Duration kLongRoundTrip = 100ms;
-constexpr Duration kMostForOnePause = kLongestStumble / 3;  // One that is made up is only a stumble, however long.
-constexpr int kSlowerToForgive = 4;
+constexpr Duration kLongWay = 100ms;
 constexpr Duration kMoveMemory = 60s;
 constexpr double kClearlySlower = 3;
 constexpr double kQuickTripUs = 2000;
@@ -36,39 +34,55 @@ MachineId machine_of_sender(const Plan& plan, const Holding& head) {
   return found == plan.machines.end() ? kNoMachine : static_cast<MachineId>(found - plan.machines.begin());
 }
 
-// Null if the feed is closed, or has a sender on its head's computer.
-const Holding* head_if_remote(const Plan& plan, const RunReports& reports, LogId feed) {
+// Null if the feed is closed.
+const Holding* head_of(const Plan& plan, const RunReports& reports, LogId feed) {
   const Tail& tail = plan.logs[feed].tail;
-  const Holding* head = tail.state == TailState::open ? reports.lenient().holding(tail.head(), feed) : nullptr;
-  return head == nullptr || std::ranges::count(head->senders, plan.machines[tail.head()].host) > 0 ? nullptr : head;
+  return tail.state == TailState::open ? reports.lenient().holding(tail.head(), feed) : nullptr;
 }
 
-bool is_slow(const Holding& head) { return head.sender_trip_ms * 1ms >= kLongRoundTrip; }
+Duration way_to_head(const Holding& head) { return head.sender_trip_ms * 1ms; }
+
+Duration way_to_quorum(const Tail& tail, const RunReports& reports) {
+  const RunReport* report = reports.latest(tail.head());
+  const Duration wait = report != nullptr ? report->commit_wait_ms.value_or(0) * 1ms : 0ms;
+  return wait < kLongWay || is_kept_waiting(tail, reports) ? 0ms : wait;
+}
 
 }  // namespace
+
+bool is_kept_waiting(const Tail& tail, const RunReports& reports) {
+  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  const auto is_away = [&](const Member& member) {
+    return reports.latest(member.machine) == nullptr || reports.is_late(member.machine);
+  };
+  const auto& [members, code] = tail.ensemble;
+  const auto away = std::count_if(members.begin() + 1, members.end(), is_away);
+  return std::ranges::any_of(members, is_full) || std::cmp_greater_equal(away, code.veto());
+}
 
 std::vector<MachineId> senders_catching_up(const Plan& plan, const RunReports& reports) {
   std::vector<MachineId> senders;
   for (LogId log = 0; log < plan.logs.size() && !reports.cluster().stragglers.empty(); ++log) {
-    const Holding* head = head_if_remote(plan, reports, log);
-    const MachineId sender = head != nullptr && is_slow(*head) ? machine_of_sender(plan, *head) : kNoMachine;
+    const Holding* head = head_of(plan, reports, log);
+    if (head == nullptr || way_to_head(*head) < kLongWay) continue;
+    const MachineId sender = machine_of_sender(plan, *head);
     if (sender != kNoMachine && reports.percent_kept(sender) == 0) senders.push_back(sender);
   }
   return senders;
 }
 
 // Only when frames come, since a sender that has stopped may have had no more.
-void SlowPaths::Feed::charge(const Holding& holding, double rate, Time now) {
-  if (holding.committed <= committed && is_slow(holding)) return;
+void SlowPaths::Feed::charge(const Holding& holding, bool is_slow, double rate, Time now) {
+  if (holding.committed > committed) advanced_at = now;
+  if (holding.committed <= committed && is_slow) return;
   const Duration took = now - std::exchange(committed_at, now);
   const Round before = std::exchange(committed, std::max(committed, holding.committed));
-  const double worth_s = std::min(static_cast<double>(committed - before) / rate, to_seconds(took + lost));
-  const Duration most = is_slow(holding) ? kMostForOnePause : -took / kSlowerToForgive;
-  lost = std::clamp(lost + std::min(took - from_seconds(worth_s), most), 0ns, kLongestStumble);
+  lost.note(took, static_cast<double>(committed - before) / rate, is_slow);
 }
 
 // With no word against either end, another head is tried, but only one: a slow sender would go through all the spares.
 MachineId SlowPaths::Feed::blame(MachineId sender, const RunReports& reports, double usual_trip_us, Time now) {
+  if (sender != kNoMachine && reports.percent_kept(sender) == 0) return kNoMachine;  // It is known to be slow.
   const double head_us = round_trip_us(reports, head);
   const double sender_us = round_trip_us(reports, sender);
   const bool has_moved = now - moved_at < kMoveMemory;
@@ -85,25 +99,30 @@ MachineId SlowPaths::Feed::blame(MachineId sender, const RunReports& reports, do
 
 std::set<MachineId> SlowPaths::update(const Plan& plan, const RunReports& reports, double rate, Time now) {
   feeds_.resize(rate > 0 ? std::ranges::count(plan.logs, true, &LogLayout::is_feed) : 0);
-  std::map<LogId, MachineId> behind;  // With their senders.
-  std::size_t losing = 0;
+  std::vector<const Holding*> behind;
+  int majority = 0;  // Of the feeds that keep up, over those that lose time.
   for (LogId log = 0; log < feeds_.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
-    const Holding* holding = head_if_remote(plan, reports, log);
+    const Holding* holding = head_of(plan, reports, log);
     if (holding == nullptr) continue;
     Feed& feed = feeds_[log];
     if (feed.head != tail.head()) {
       const Time moved_at = now - feed.blamed_head_at < kMoveMemory ? now : feed.moved_at;
       feed = {.head = tail.head(), .committed = holding->committed, .committed_at = now, .moved_at = moved_at};
     }
-    feed.charge(*holding, rate, now);
-    losing += 2 * feed.lost >= kLongestStumble ? 1 : 0;
-    if (feed.lost == kLongestStumble) behind[log] = machine_of_sender(plan, *holding);
+    feed.charge(*holding, way_to_head(*holding) + way_to_quorum(tail, reports) >= kLongWay, rate, now);
+    majority += feed.lost.is_telling() ? -1 : now - feed.advanced_at < kLongestStumble ? 1 : 0;
+    if (feed.lost.is_too_much()) behind.push_back(holding);
   }
-  if (behind.empty() || 2 * losing > feeds_.size()) return {};
+  if (behind.empty() || majority <= 0) return {};
   const double usual_trip_us = usual_round_trip_us(plan, reports);
   std::set<MachineId> found;
-  for (const auto& [log, sender] : behind) found.insert(feeds_[log].blame(sender, reports, usual_trip_us, now));
+  for (const Holding* head : behind) {
+    Feed& feed = feeds_[head->log];
+    const bool is_local = std::ranges::count(head->senders, plan.machines[feed.head].host) > 0;
+    const bool is_heads_fault = is_local || way_to_quorum(plan.logs[head->log].tail, reports) > way_to_head(*head);
+    found.insert(is_heads_fault ? feed.head : feed.blame(machine_of_sender(plan, *head), reports, usual_trip_us, now));
+  }
   found.erase(kNoMachine);
   return found;
 }

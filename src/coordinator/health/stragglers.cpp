@@ -88,7 +88,6 @@ bool Stragglers::are_needed(const ClusterMap& map, const Roll& roll) {
     return (run.second.halted && !run.second.ended()) || std::ranges::any_of(run.second.logs, is_closed);
   };
   if (std::ranges::none_of(map.runs, is_failing_over)) unstuck_at_ = now;
-  if (!most_are_starved(roll)) fed_at_ = now;
   const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
   const auto full =
       std::ranges::count_if(roll, [](const Report* report) { return report != nullptr && report->disk_full; });
@@ -155,6 +154,8 @@ void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const Ro
 
 void Stragglers::update(ClusterMap& map, Roll& roll, bool calling_roll) {
   const Time now = loop_.now();
+  const bool are_fed = !most_are_starved(roll);
+  if (are_fed) fed_at_ = now;
   // Until all have called, the cluster seems smaller than it is.
   const bool needed = (are_needed(map, roll) && !calling_roll) || map.phase != Phase::normal;
   for (auto& [id, record] : records_) {
@@ -176,8 +177,7 @@ void Stragglers::update(ClusterMap& map, Roll& roll, bool calling_roll) {
 
   for (const Accusation& accusation : std::exchange(accusations_, {})) {
     const bool is_heard = roll[accusation.machine] != nullptr;
-    if (!needed && is_heard && (fed_at_ == now || accusation.symptom == Symptom::silence))
-      sentence(accusation, map, roll);
+    if (!needed && is_heard && (are_fed || accusation.symptom == Symptom::silence)) sentence(accusation, map, roll);
   }
 
   map.stragglers.clear();

@@ -12,6 +12,7 @@ constexpr double kGain = 0.05;
 constexpr double kClearlySlower = 0.8;
 constexpr double kOnSchedule = 0.9;  // A window's rate is blurred by when the reports come.
 constexpr int kStrikes = 2;
+constexpr int kLooksToWarmUp = 4;  // Nodes race through their links' first frames, and touch new memory.
 constexpr int kMostMoves = 2;
 constexpr Duration kMoveMemory = 600s;
 constexpr std::uint32_t kPromptMs = 20;
@@ -68,7 +69,10 @@ void Laggards::look_at(Family& family, const Plan& plan, const Progress& progres
   const double middle = median(std::move(rounds));
   const double gone = std::max(0.0, middle - std::exchange(family.middle_round, middle).value_or(middle));
   const double rate = gone / to_seconds(elapsed);
-  family.best_rate.add((rate + std::exchange(family.rate, rate)) / 2, now);
+  const double steady_rate = (rate + std::exchange(family.rate, rate)) / 2;
+  if (gone > 0) family.looks = std::min(family.looks + 1, kLooksToWarmUp);
+  const bool is_warm = family.looks == kLooksToWarmUp;
+  if (is_warm) family.best_rate.add(steady_rate, now);
   const double best = family.best_rate.at(now);
   const double scheduled = kOnSchedule * plan.options.clock.rate;
   const double enough = scheduled > 0 && best >= scheduled ? scheduled : kClearlySlower * best;
@@ -84,7 +88,7 @@ void Laggards::look_at(Family& family, const Plan& plan, const Progress& progres
                       lag >= kMostOfTheSlack && lag > each.lag - kGain && each.slack >= kLeastSlackS * enough;
     // One that stands still may be dead, or be waiting for something else.
     if (round > each.round) each.strikes = std::clamp(each.strikes + (lags ? 1 : -1), 0, kStrikes);
-    if (!is_same) each.strikes = 0;
+    if (!is_same || !is_warm) each.strikes = 0;
     std::tie(each.machine, each.cell, each.round, each.lag) = std::tuple(machine, cell, round, lag);
   }
 }

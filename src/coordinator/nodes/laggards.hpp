@@ -36,6 +36,7 @@ class Laggards {
     std::vector<Sibling> siblings;
     std::optional<double> middle_round;
     double rate = 0;  // Of the middle one.
+    int looks = 0;    // At which it had gone on, until they are enough.
     FadingPeak best_rate{120s};
   };
 

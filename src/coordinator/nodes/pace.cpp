@@ -34,6 +34,8 @@ void Pace::note(Time now, std::optional<Round> round, Duration report_period) {
   if (state_ == State::on_schedule) on_schedule_at_ = now;
 }
 
+double Pace::due_rate() const { return is_scheduled() ? scheduled_rate_ : kSlowedFlatOut * usual_rate_; }
+
 bool Pace::is_newly_troubled() const {
   return noted_at_ < on_schedule_at_ + kLately ||
          (is_scheduled() && state_ == State::slowed && noted_at_ > unknown_at_ + kLately / 2);

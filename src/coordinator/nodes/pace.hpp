@@ -30,6 +30,8 @@ class Pace {
   double scheduled_rate() const { return scheduled_rate_; }
   double rate() const { return rate_; }
   double usual_rate() const { return usual_rate_; }
+  // Its schedule's, or with none, the least at which it does not count as slowed.
+  double due_rate() const;
   // Whether it has just got worse, and not merely from a rewind in a run that was already struggling.
   bool is_newly_troubled() const;
   // The share of each second that it is losing for good, or 0 if it keeps up or gains. A run that is only a little too

@@ -21,16 +21,21 @@ bool has_lodgers(const Plan& plan, MachineId id) {
 // Orphans should go where there is room to spare, and a machine's queues show how much it has.
 std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
   constexpr double kQuickUs = 1000;  // Shorter round trips say nothing of the load.
+  constexpr double kLeast = 0.7;
+  constexpr double kMost = 1.3;
   std::map<MachineId, double> waits_us;
   std::vector<double> all;
   for (MachineId id = 0; id < machines.size(); ++id) {
-    if (reports.latest(id) == nullptr || reports.latest(id)->trunks.empty()) continue;
+    if (reports.latest(id) == nullptr || reports.latest(id)->trunks.empty()) {
+      if (reports.is_doubted(id)) machines[id].share *= kLeast;  // Its queues were long when it last had any.
+      continue;
+    }
     std::vector<double> own;
     for (const TrunkLag& trunk : reports.latest(id)->trunks) own.push_back(trunk.round_trip_us);
     all.push_back(waits_us[id] = std::max(kQuickUs, median(std::move(own))));
   }
   const double usual_us = median(std::move(all));
-  for (const auto& [id, wait_us] : waits_us) machines[id].share *= std::clamp(usual_us / wait_us, 0.7, 1.3);
+  for (const auto& [id, wait_us] : waits_us) machines[id].share *= std::clamp(usual_us / wait_us, kLeast, kMost);
   return machines;
 }
 

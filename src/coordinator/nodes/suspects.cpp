@@ -87,19 +87,10 @@ std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports
   return backlogs;
 }
 
-// Their commits have waited for room, or for members that are away, which says nothing of their networks.
 std::set<MachineId> heads_kept_waiting(const Plan& plan, const RunReports& reports) {
   std::set<MachineId> heads;
-  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
-  const auto is_away = [&](const Member& member) {
-    return reports.latest(member.machine) == nullptr || reports.is_late(member.machine);
-  };
   for (const LogLayout& log : plan.logs) {
-    if (log.tail.state == TailState::idle) continue;
-    const auto& [members, code] = log.tail.ensemble;
-    const auto away = std::count_if(members.begin() + 1, members.end(), is_away);
-    if (std::ranges::any_of(members, is_full) || std::cmp_greater_equal(away, code.veto()))
-      heads.insert(log.tail.head());
+    if (log.tail.state != TailState::idle && is_kept_waiting(log.tail, reports)) heads.insert(log.tail.head());
   }
   return heads;
 }
@@ -232,8 +223,7 @@ void Suspects::add_laggards(Signs& signs, std::span<const MachineId> laggards, c
 
 // They have been charged already.
 void Suspects::add_slow_paths(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace) {
-  const double rate = pace.is_scheduled() ? pace.scheduled_rate() : kHeadroom * pace.usual_rate();
-  const std::set<MachineId> found = slow_paths_.update(plan, reports, rate, *updated_at_);
+  const std::set<MachineId> found = slow_paths_.update(plan, reports, pace.due_rate(), *updated_at_);
   if (found.size() > most_that_stand_out(plan)) return;
   for (const MachineId id : found) {
     const bool has_nodes = std::ranges::count(plan.placement, id) > 0;

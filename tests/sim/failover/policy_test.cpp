@@ -314,6 +314,27 @@ TEST_P(Policy, AmongManyASlowMachineIsFoundThoughOthersKeepRecovering) {
   EXPECT_LT(longest_wait_s(), 1.2);
 }
 
+// Among hundreds, some disk always lags.
+TEST_P(Policy, AHeadThatIsSlowToReachItsQuorumIsMovedThoughADiskLagsElsewhere) {
+  start(true);
+  for (MachineId id = 0; id < machines; ++id) {
+    if (id != victim && plan().machines[id].name != "m0")
+      computer(victim).sickness.path_bytes_per_second[computer(id).index()] = of_a_feed(0.07);
+  }
+  computer(head((feed + 1) % kFeeds)).sickness.disk_step = 20ms;
+  run_for(12s);
+  EXPECT_EQ(nodes_on(victim), 0);
+  EXPECT_LT(longest_wait_s(), 1.5);
+}
+
+TEST_P(Policy, AMachineThatIsSlowOnlyAsTheRunBeginsIsNoLaggard) {
+  senders_late_by = 3s;
+  world.at(200ms, [&] { cluster.machine("m5").computer().sickness.slowdown = 60; });
+  world.at(3200ms, [&] { cluster.machine("m5").computer().sickness = {}; });
+  start(true, 0);
+  EXPECT_EQ(plan().generation, 1U);
+}
+
 TEST_P(Policy, NeitherStumblesNorALateAntennaAreASlowPath) {
   start_with(Antennas::outside);
   for (int stumbles = 0; stumbles < 4; ++stumbles, run_for(600ms)) freeze(victim, 700ms);
