@@ -85,6 +85,8 @@ void CoordinatorSession::connect() {
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
     if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
+    // A call that hangs from an outage that is over would keep this agent from the next coordinator.
+    if (!hung_up_ && polling_ && loop_.now() - polled_at_ > kPulsePatience) polling_ = false;
     if (!std::exchange(hung_up_, true)) loop_.post(life_.guard([this] { poll_if_out_of_touch(); }));
     connection_.reset();
   };

@@ -84,6 +84,20 @@ TEST_F(CutFromEtcd, AMachineFollowsTheNextCoordinator) {
   expect_at_work(3);
 }
 
+TEST_F(CutFromEtcd, ACallThatStillHangsKeepsNoMachineFromTheNextCoordinator) {
+  submit();
+  for (const std::size_t index : {0, 1, 2}) computer(index).pause_all();
+  world.run_for(10ms);
+  const Latency usual = std::exchange(world.weather().etcd, {10s});
+  world.run_for(150ms);
+  world.weather().etcd = usual;
+  for (const std::size_t index : {0, 1, 2}) computer(index).resume_all();
+  world.run_for(1s);
+  cluster.machine(cluster.map().coordinator.name).computer().kill_all();
+  const MachineId waiting = cluster.map().find_machine("m3");
+  EXPECT_FALSE(world.run_until([&] { return !cluster.map().machines[waiting].up; }, world.now() + 5s));
+}
+
 TEST_F(CutFromEtcd, TheCoordinatorGivesWayAndStaysAtWork) {
   submit();
   cut(0);
