@@ -69,6 +69,7 @@ void Agent::join(DiskId disk) {
     if (RunShare* share = share_of(run)) share->forget_beyond(common);
   };
   follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
+  follower_.young_cluster_on_disk = [this] { return plans_->young_cluster(); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
   session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_);
   // Without the graph it can run nothing, and the others would wait for it. Another cluster's plans are not offered.

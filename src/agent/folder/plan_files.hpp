@@ -18,6 +18,8 @@ class PlanFiles {
  public:
   PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, const RunGraphs& graphs);
 
+  // The one that its plans name, if no run had started there. Otherwise 0.
+  ClusterId young_cluster() const { return is_established_ ? 0 : cluster_; }
   bool is_stranger_to(const ClusterRecord& cluster) const;
   // Throws Failure if this disk is another cluster's.
   void check_belongs_to(const ClusterRecord& cluster) const;

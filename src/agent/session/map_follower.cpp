@@ -67,6 +67,8 @@ void MapFollower::suspend(const StoredMap& found) {
       found.damaged ? "has lost some of a run's records" : "is empty, or older than what this machine has seen");
   Proposal next{found};
   next.phase = Phase::suspended;
+  // Such a disk has no vote in the recovery, so blank ones would found another cluster.
+  if (!found.is_established && young_cluster_on_disk() != 0) next.id = young_cluster_on_disk();
   if (found.damaged) next.history.disown(loop_.random());
   write_as_coordinator(found, std::move(next), [this] { suspending_ = false; });
 }

@@ -27,6 +27,7 @@ class MapFollower final : public MapHolder {
   void take_over(Task done);
 
   std::function<bool(const ClusterRecord&)> disk_knows_more;  // Throws Failure if the disk is another cluster's.
+  std::function<ClusterId()> young_cluster_on_disk;
   // With `afresh`, the map does not follow from the last, and nothing that was built on that may stay.
   std::function<void(bool afresh)> on_change;
 

@@ -107,6 +107,28 @@ TEST_F(AnotherCluster, APlanFromWhenThisClusterHadOneMachineMakesNoStranger) {
   EXPECT_EQ(std::ranges::count(cluster.map().machines, true, &Machine::up), 4);
 }
 
+// No run had started, so no disk had a vote on which cluster this is.
+TEST_F(AnotherCluster, IsNotFoundedOnAnEtcdThatAMemberHasSuspended) {
+  cluster.add_machines(2);
+  world.run_for(1s);
+  options.machines = 4;
+  resume("early");
+  ASSERT_FALSE(cluster.map().is_established);
+  restart_with({}, {"m0"});
+  cut_all_power();
+  cluster.add_machines(2);
+  recover(2);
+  set_standing({"m0"}, Standing::forgotten);
+  options.machines = 2;
+  resume();
+  ASSERT_TRUE(cluster.map().is_established);
+
+  for (SimMachine& each : cluster.machines()) each.on_failure = [](const std::string& why) { ADD_FAILURE() << why; };
+  leave_on(all());
+  recover(4);
+  EXPECT_THAT(names(), testing::ElementsAre("early", "pair"));
+}
+
 TEST_F(AnotherCluster, ADiskThatJoinedAnEmptyEtcdAndMissedTheRecoveryIsRefused) {
   begin(4);
   cut_all_power();
