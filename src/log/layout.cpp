@@ -42,6 +42,7 @@ void LogLayout::trim(Round end, RoundSet held) {
 void LogLayout::end_reprieve(const RoundSet& gone) {
   if (gone.empty()) return;
   const Round end = std::max(gone.end(), trimmed);
+  reprieved.add({trimmed, end});
   reprieved.remove(gone);
   pinned = gone.missing(kept({0, end}));
   trimmed = end;

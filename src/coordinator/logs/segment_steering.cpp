@@ -29,6 +29,8 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
         pressing_repairs[holder.machine].push_back({log, segment.epoch, holder.shard});
     }
   }
+  if (LogLayout& layout = plan_.logs[log]; !layout.reprieved.empty() && survey.is_full() && !plan_.unproven)
+    layout.reprieved.remove(segment.rounds.within({layout.trimmed, kForever}));  // To miss them now would be a loss.
   note_losses(log, segment.rounds, survey);
   // Rounds that are computed again come to the head first.
   const Tail& tail = plan_.logs[log].tail;

@@ -120,6 +120,10 @@ TEST_F(Wings, ATrimGivesWayOnlyToALongerRetentionThanItWasMadeUnder) {
 
 // The east has all the copies, and trims them. Others, which do not know, are then told to keep everything.
 struct ALateRetention : Wings {
+  static bool begins_at(const std::string& path, Round round) {
+    const auto file = LogFileName::parse(path.substr(path.rfind('/') + 1));
+    return file && file->log == kFeed && file->first == round;
+  }
   void give_it_to(const Group& group) {
     cluster.add_machines(6);
     for (const Group& each : {all(), east}) leave_on(each);
@@ -128,10 +132,6 @@ struct ALateRetention : Wings {
       feed_slowly(rounds, 'c');
       order(Verb::stop, "pair");
     }
-    const auto begins_at = [](const std::string& path, Round round) {
-      const auto file = LogFileName::parse(path.substr(path.rfind('/') + 1));
-      return file && file->log == kFeed && file->first == round;
-    };
     Drive::Image first_files = cluster.machine("m0").computer().drive().snapshot();
     std::erase_if(first_files, [&](const auto& file) { return !begins_at(file.first, 0); });
     resume();
@@ -163,6 +163,19 @@ TEST_F(ALateRetention, KeepsWhatIsLeftAndCallsTheRestTrimmed) {
   EXPECT_EQ(read(kFeed), frames({900, 1300}, 'c'));
   EXPECT_EQ(status().logs[kOutput].committed, 1300 + kDelay);
   EXPECT_THAT(status().problems, IsEmpty());
+}
+
+TEST_F(ALateRetention, HidesNoLaterLossOfRoundsThatWereFound) {
+  give_it_to({"m3"});
+  meet();
+  cut_all_power();
+  for (SimMachine& each : cluster.machines()) {
+    Drive::Image disk = each.computer().drive().snapshot();
+    std::erase_if(disk, [](const auto& file) { return begins_at(file.first, 900); });
+    each.computer().drive().restore(disk);
+  }
+  meet();
+  EXPECT_THAT(read(kFeed, {900, 901}), testing::HasSubstr("lost every copy"));
 }
 
 TEST_F(ALateRetention, HidesNoLossOfPinnedRounds) {
