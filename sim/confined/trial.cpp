@@ -29,7 +29,8 @@ class ConfinedTrial {
     };
     check(cluster_.submit(scenario_.graph, scenario_.options).has_value(), "finishes", "the graph was never taken");
     world_.run_for(kEpisode);
-    for (int episode = 0; episode < kEpisodes; ++episode) strike_and_mend();
+    for (int episode = 1; episode < kEpisodes; ++episode) strike_and_mend();
+    random_.chance(0.3) ? dwindle() : strike_and_mend();
     const bool finishes = world_.run_until([&] { return clients_->finished(); }, world_.now() + 60s);
     check(finishes, "finishes", "the outputs were not read to their ends");
   }
@@ -78,6 +79,15 @@ class ConfinedTrial {
     struck_.clear();
   }
 
+  // So that cells pile up on those that are left.
+  void dwindle() {
+    constexpr std::size_t kLeft = 3;
+    for (std::size_t i = kLeft; i < cluster_.machines().size(); ++i) {
+      drain(cluster_.machines()[i]);
+      world_.run_for(kEpisode / cluster_.machines().size());
+    }
+  }
+
   // One, or its whole rack.
   void lose_machines() {
     const std::size_t first = random_.below(cluster_.machines().size());
@@ -99,8 +109,7 @@ class ConfinedTrial {
     const auto node = static_cast<NodeId>(random_.below(cells_.size()));
     SimMachine& machine = machine_of(cells_[node]);
     if (random_.chance(0.5)) {
-      spdlog::warn("FAULT drain {}", machine.computer().name());
-      set_standing(*struck_.emplace_back(&machine), Standing::drained);
+      drain(machine);
     } else if (Process* process = machine.node_process(node)) {
       spdlog::warn("FAULT kill {}", process->name());
       killed_in_.insert(cells_[node]);
@@ -108,6 +117,10 @@ class ConfinedTrial {
     }
   }
 
+  void drain(SimMachine& machine) {
+    spdlog::warn("FAULT drain {}", machine.computer().name());
+    set_standing(*struck_.emplace_back(&machine), Standing::drained);
+  }
   void set_standing(const SimMachine& machine, Standing standing) {
     clients_->request({.verb = Verb::set_standing, .machine = machine.computer().name(), .standing = standing});
   }
