@@ -302,7 +302,11 @@ void FailureDetector::hear_witnesses() {
   most_are_late_ = 2 * late > alive();
   // If it is the coordinator that is deaf, all the others are soon late.
   if (deaf.size() == 1 && (late == 0 || late + 1 == alive())) stragglers_.accuse({deaf[0], Symptom::silence});
-  if (2 * late >= alive()) return;
+  // They do not all become so at one instant, and the first must not be taken for the only one.
+  std::size_t quiet = 0;
+  for (MachineId id = 0; id < by_id_.size(); ++id)
+    quiet += is_alive(id) && loop_.now() - by_id_[id]->heard_at > report_period_ + tolerance() / 2 ? 1 : 0;
+  if (2 * quiet >= alive()) return;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
     if (is_overdue(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});

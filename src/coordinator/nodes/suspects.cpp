@@ -260,8 +260,11 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
     std::vector<double> waits(plan.machines.size());
     for (const auto& [from, lag] : paths) {
       // So that the blame for one bad path does not go back and forth.
-      for (const MachineId id : {from, lag.peer})
-        waits[id] += lag.round_trip_us * (is_suspect(id, Symptom::network) ? 1.2 : 1);
+      const auto charge = [&, us = lag.round_trip_us](MachineId id) {
+        waits[id] += us * (is_suspect(id, Symptom::network) ? 1.2 : 1);
+      };
+      charge(lag.peer);
+      if (!lag.silent || !reports.is_late(lag.peer)) charge(from);  // Otherwise the coordinator misses that peer too.
     }
     const auto worst = static_cast<MachineId>(std::ranges::max_element(waits) - waits.begin());
     const auto [mean_us, fills_a_link, others_us] = Comparison(worst, paths);
