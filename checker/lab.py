@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import urllib.request
+from collections.abc import Iterator
 
 from disks import Disk
 
@@ -160,6 +161,18 @@ class Lab:
                        input="\n".join([f"table {table} {{", *chains, "}\n"]))
         yield
         subprocess.run([*self._on(server), "nft", f"delete table {table}"], check=True)
+
+    def bytes_sent(self, server: Server) -> int:
+        shown = subprocess.check_output([*self._on(server), "ip", "-json", "-stats", "link", "show", "eth0"])
+        return json.loads(shown)[0]["stats64"]["tx"]["bytes"]
+
+    @contextlib.contextmanager
+    def throttle(self, server: Server, bytes_per_s: float) -> Iterator[None]:
+        queue = [*self._on(server), "tc", "qdisc"]
+        subprocess.run([*queue, *f"add dev eth0 root tbf rate {bytes_per_s:.0f}bps burst 16k latency 30ms".split()],
+                       check=True)
+        yield
+        subprocess.run([*queue, *"del dev eth0 root".split()], check=True)
 
     def close(self):
         for server in self.machines + self.members:

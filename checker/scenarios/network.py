@@ -1,6 +1,7 @@
 """Partitions, lost packets and resets."""
 import time
 
+from faults import Nemesis
 from record import in_want
 from scenarios.storage import await_mending, unmended
 from scenarios.story import outlast, scenario, survive
@@ -28,6 +29,29 @@ def bad_network(n):
         n.kill_nodes([n.rng.choice(n.graph.nodes)["name"]], n.recorder.status)
         with n.killed(n.rng.choice(n.lab.machines)):
             time.sleep(1)
+    n.settle()
+
+
+@scenario(network=True, machines=7)
+def slow_card(n: Nemesis) -> None:
+    """A feed's head can send only half of what it needs to. It must be relieved, and come back with no operator."""
+    n.settle()
+    time.sleep(5)  # For the usual pace to be known.
+    now = n.status()
+    heads = [feed["machines"][0] for feed in now["inputs"]]
+    sick = n.lab.machine(min(heads, key=lambda head: head == now["coordinator"]))
+    with n.recorder.undisturbed():
+        before = n.lab.bytes_sent(sick)
+        time.sleep(2)
+        needed = (n.lab.bytes_sent(sick) - before) / 2
+    def reason(status: dict) -> dict | None:
+        return next(each["straggler"] for each in status["machines"] if each["name"] == sick.name)
+    n.announce(f"let {sick.name} send half of its {needed / 1e6:.1f} MB/s")
+    with n.lab.throttle(sick, needed / 2):
+        why = reason(n.recorder.await_status(reason))
+        n.recorder.expect("messages", f"status says that {sick.name} is slow", True, bool(why))
+        n.flows()
+    n.announce(f"cure {sick.name}, which was relieved as {why}")
     n.settle()
 
 
