@@ -22,5 +22,6 @@ A copy stays away from the original: an agent asks nobody until it has seen its 
 **What is left.** An agent that starts behind the cut knows no peer, and cannot tell that it is no copy. It waits for etcd.
 
 **Tests.** `CutFromEtcd`, `tests/system/failover/machine_cut_off_from_etcd_rejoins.py` and `tests/system/sources/source_starts_on_a_machine_cut_off_from_etcd.py`. Both scripts were seen to fail without the fix.
+The simulator has two planted bugs for it, and a lasting fault that kills a source behind such a cut.
 
 **Found by** an independent tester of the log.

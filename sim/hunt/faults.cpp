@@ -156,6 +156,23 @@ std::string Nemesis::drain() {
   return name;
 }
 
+// The next one must find its log by way of its agent, and that by way of a peer.
+std::string Nemesis::strand_source() {
+  const auto& sources = scenario_.options.sources;
+  const auto sends_alone = [](const auto& each) {
+    return each.second.command.starts_with("receive") && !each.second.standby;
+  };
+  const auto source = std::ranges::find_if(sources, sends_alone);
+  if (source == sources.end()) return {};
+  const LogId feed = source->first;
+  const Plan& plan = cluster_.plan();
+  Computer& computer = cluster_.machine(plan.machines[plan.logs[feed].tail.head()].name).computer();
+  world_.etcd().set_reachable(computer, false);
+  computer.kill_each("source");
+  in_a_while([this, &computer] { world_.etcd().set_reachable(computer, true); });
+  return computer.name();
+}
+
 std::string Nemesis::rebalance() {
   clients_.request({.verb = Verb::rebalance, .submission = random_.next() | 1});
   return "all";

@@ -86,10 +86,14 @@ void Nemesis::plan_lasting_fault() {
                                       {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
                                       {"lasting: cut the power", &Nemesis::cut_power}};
   static constexpr Kind kLostRack{"lasting: lose a rack", &Nemesis::lose_rack_unchecked};
+  static constexpr Kind kStranded{"lasting: cut a source from etcd", &Nemesis::strand_source};
   world_.after(random_.between(0ms, scenario_.storm / 3), striking_.guard([this] {
     never_undo_ = true;
     const bool takes_a_rack = scenario_.racks.size() >= 3 && random_.chance(0.7);
-    const bool struck = !cluster_.plan().logs.empty() && strike(takes_a_rack ? kLostRack : random_.pick(kLasting));
+    const bool takes_a_source = !scenario_.options.sources.empty() && random_.chance(0.5);
+    const bool struck = !cluster_.plan().logs.empty() && strike(takes_a_rack     ? kLostRack
+                                                                : takes_a_source ? kStranded
+                                                                                 : random_.pick(kLasting));
     never_undo_ = false;
     if (!struck) plan_lasting_fault();
   }));

@@ -42,6 +42,7 @@ class Nemesis : public Outages {
   std::string lose_machine();
   std::string lose_two();
   std::string strand_output();
+  std::string strand_source();
   std::string flip_bit();
   std::string old_disk();
   std::string empty_disk();

@@ -33,6 +33,12 @@ void Computer::kill_all() {
   for (std::size_t i = processes_.size(); i-- > 0;) processes_[i].kill();
 }
 
+void Computer::kill_each(const std::string& name) {
+  for (std::size_t i = processes_.size(); i-- > 0;) {
+    if (processes_[i].name() == name) processes_[i].kill();
+  }
+}
+
 void Computer::pause_all() {
   for (Process& process : processes_) process.pause();
 }

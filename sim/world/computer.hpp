@@ -24,6 +24,7 @@ class Computer {
   // The reference stays valid after the process dies. It serves on the computer's address, unless given its own.
   Process& spawn(std::string name, Address address = {});
   void kill_all();
+  void kill_each(const std::string& name);
   void pause_all();
   void resume_all();
 
