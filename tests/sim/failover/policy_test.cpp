@@ -328,9 +328,10 @@ TEST_P(Policy, AHeadThatIsSlowToReachItsQuorumIsMovedThoughADiskLagsElsewhere) {
 }
 
 TEST_P(Policy, AMachineThatIsSlowOnlyAsTheRunBeginsIsNoLaggard) {
-  senders_late_by = 3s;
-  world.at(200ms, [&] { cluster.machine("m5").computer().sickness.slowdown = 60; });
-  world.at(3200ms, [&] { cluster.machine("m5").computer().sickness = {}; });
+  senders_late_by = 4s;
+  const auto slow_down = [&](double times) { computer(plan().placement.back()).sickness.slowdown = times; };
+  world.at(260ms, [&] { slow_down(100); });
+  world.at(3900ms, [&] { slow_down(1); });
   start(true, 0);
   EXPECT_EQ(plan().generation, 1U);
 }
