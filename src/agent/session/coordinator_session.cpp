@@ -5,6 +5,7 @@
 #include "cluster/grace.hpp"
 #include "cluster/patch.hpp"
 #include "cluster/pulse.hpp"
+#include "cluster/request.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -80,6 +81,7 @@ void CoordinatorSession::on_new_map() {
 
 void CoordinatorSession::connect() {
   dialled_at_ = loop_.now();
+  has_asked_for_pulse_ = false;
   connection_ = network_.dial(follower_.map().coordinator.address, Lane::control);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string& reason) {
@@ -154,6 +156,7 @@ void CoordinatorSession::report(bool urgent) {
 
 void CoordinatorSession::receive(const Message& message) {
   if (message.type == MapUpdate::kType) return update_map(expect<MapUpdate>(message), message.body);
+  if (message.type == Answer::kType && has_asked_for_pulse_) return;  // Only etcd can show whose it is.
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
   hung_up_ = false;
@@ -271,10 +274,19 @@ void CoordinatorSession::poll_pulse() {
     if (!stored) return pulse_.reset();
     if (!is_store_live_ && pulse_ && pulse_->first != stored->revision) return connect_afresh();
     if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, silent_since(stored->value)};
+    if (!is_store_live_ && asked_at - pulse_->second >= kPulsePatience / 2) ask_for_pulse();
     // One that has not been asked cannot answer, and unless it has hung up, it may only be that etcd is slow.
     const Duration more = is_store_live_ ? 0ms : turn() + (hung_up_ ? 0ms : kUnaskedPatience);
     if (asked_at - pulse_->second >= patience() + more) take_over();
   }));
+}
+
+// A coordinator that is alone gives none by itself.
+void CoordinatorSession::ask_for_pulse() {
+  if (!connection_ || std::exchange(has_asked_for_pulse_, true)) return;
+  Request request{.verb = Verb::plan};
+  request.to = followed_;
+  send(*connection_, request);
 }
 
 // The pulse may be of a coordinator that has only just taken over.

@@ -45,6 +45,7 @@ class CoordinatorSession {
   Duration patience() const;
   Time silent_since(const Buffer& pulse) const;
   void poll_pulse();
+  void ask_for_pulse();
   void connect_afresh();
   void take_over();
 
@@ -60,6 +61,7 @@ class CoordinatorSession {
   Incarnation deposed_ = 0;
   // It has seen its etcd written to. Until then that may be a copy, which names the original's coordinator.
   bool is_store_live_ = false;
+  bool has_asked_for_pulse_ = false;  // On this connection.
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A sound machine is not taken for dead. Of three agents, the two that do not coordinate are off together for 2 s."""
 # Bug: 1150
-# Open: by timing
 import os
 import sys
 import time
