@@ -10,6 +10,7 @@ constexpr Duration kOverdue = 750ms;  // A head repeats itself more often than t
 constexpr Duration kPatience = 5s;
 constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
 constexpr std::size_t kMostGatheredBytes = 7 * kLogBatchBytes / 4;
+constexpr std::size_t kOpeningBytes = 6 * kLogBatchBytes;
 constexpr std::size_t kUsuallyInFlight = 2;  // Messages.
 constexpr Duration kOutputPeriod = 8ms;      // Somebody waits for it, and a run has few.
 constexpr Duration kFeedPeriod = 16ms;
@@ -97,9 +98,21 @@ void LogWriter::send_gathered() {
   if (gathered_.empty()) return;
   gathering_.renew();
   unacked_.push_back({{sent_, end_}, std::exchange(gathered_, {})});
-  if (connection_) send(*connection_, append_of({sent_, end_}), unacked_.back().parts);
   sent_ = end_;
   sent_at_ = access_.loop.now();
+  transmit();
+}
+
+// A new head takes several round trips to compare the last rounds and to commit the next. A whole window would be in
+// the way of each, so most of it waits for that.
+void LogWriter::transmit() {
+  const bool is_opening = layout().is_feed && acked_ <= first_new_;
+  const auto is_sent = [&](const Batch& batch) { return batch.rounds.end <= transmitted_; };
+  for (auto batch = std::ranges::partition_point(unacked_, is_sent); connection_ && batch != unacked_.end(); ++batch) {
+    if (is_opening && (batch->rounds.first - acked_) * frame_bytes_ >= kOpeningBytes) return;
+    send(*connection_, append_of(batch->rounds), batch->parts);
+    transmitted_ = batch->rounds.end;
+  }
 }
 
 void LogWriter::keep_connected() {
@@ -127,7 +140,9 @@ void LogWriter::keep_connected() {
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   if (on_detour_) send(*connection_, Detour{access_.directory.run, log_, dialled_});
   send(*connection_, append_of({acked_, acked_}));
-  for (const Batch& batch : unacked_) send(*connection_, append_of(batch.rounds), batch.parts);
+  transmitted_ = acked_;
+  first_new_ = std::max(acked_, tail.first);
+  transmit();
 }
 
 void LogWriter::receive(const Message& message) {
@@ -140,7 +155,7 @@ void LogWriter::receive(const Message& message) {
     return on_refused(refused);
   }
   const auto acked = expect<Acked>(message);
-  well_formed(acked.end <= sent_, "more was acknowledged than sent");
+  well_formed(acked.end <= transmitted_, "more was acknowledged than sent");
   clock_lead_ = acked.sent_ms * 1ms - heard_at_;
   acked_in_ = acked.epoch;
   acked_under_ = acked.fenced_at;
@@ -158,6 +173,7 @@ void LogWriter::receive(const Message& message) {
     progress_at_ = heard_at_;
   }
   flagged_.remove({0, acked_});
+  transmit();
   if (was_late && !gathered_.empty()) send_in_time();
   note_told();
   on_acked({acked_, acked.read, acked.notice});

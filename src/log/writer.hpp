@@ -52,6 +52,7 @@ class LogWriter {
   Duration time_to_gather() const;
   void send_in_time();
   void send_gathered();
+  void transmit();
   void receive(const Message& message);
 
   LogAccess access_;
@@ -64,6 +65,8 @@ class LogWriter {
   Round sent_;
   std::deque<Batch> unacked_;  // From `acked_` up to `sent_`.
   Buffers gathered_;           // From there up to `end_`.
+  Round transmitted_ = 0;      // On this connection.
+  Round first_new_ = 0;        // That its head had yet to commit, when it was made.
   RoundSet flagged_;
   Time sent_at_ = -kNever;
   std::optional<Duration> clock_lead_;  // Of the head, once it has answered on this connection.

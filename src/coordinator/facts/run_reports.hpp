@@ -39,6 +39,7 @@ class RunReports {
     return is_too_slow_to_follow(id) && cluster_.stragglers.at(id).loses_heads;
   }
   bool is_late(MachineId id) const { return detector_.is_late(id); }
+  bool is_missed(MachineId id) const { return detector_.is_missed(id); }
   bool is_doubted(MachineId id) const { return detector_.is_doubted(id); }
   bool can_write(MachineId id) const;  // It is up, and its disk has room and answers.
   std::optional<std::uint64_t> free_bytes(MachineId id) const {

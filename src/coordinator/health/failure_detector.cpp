@@ -264,12 +264,13 @@ void FailureDetector::hear_witnesses() {
   };
   const auto patience = [&, least = tolerance()](MachineId id) {
     if (!is_alive(id)) return least;
-    if (is_overdue(id)) return std::max(if_overdue, by_id_[id]->hidden);
+    if (is_overdue(id)) return std::max(if_overdue, by_id_[id]->hidden * 3 / 4);  // Their word is a little old.
     return std::max(least, by_id_[id]->hidden) + grace_for_peers(by_id_.size());
   };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
-  std::vector<MachineId> deaf;  // They hear none of their peers.
+  std::vector<int> silent_to(by_id_.size());  // For however short a time.
+  std::vector<MachineId> deaf;                // They hear none of their peers.
   std::size_t late = 0;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id)) continue;
@@ -292,12 +293,18 @@ void FailureDetector::hear_witnesses() {
       const auto missing = std::ranges::count(watched, true, &TrunkLag::silent);
       if (missing > 2 && 2 * missing > std::ssize(watched)) continue;  // The fault is its own.
       for (const TrunkLag& trunk : watched) {
-        if (trunk.peer < by_id_.size()) ++(misses(trunk) ? missed_by : heard_by)[trunk.peer];
+        if (trunk.peer >= by_id_.size()) continue;
+        ++(misses(trunk) ? missed_by : heard_by)[trunk.peer];
+        silent_to[trunk.peer] += trunk.silent ? 1 : 0;
       }
     }
   }
   for (MachineId id = 0; id < by_id_.size(); ++id) {
-    if (is_alive(id)) by_id_[id]->is_heard_by_peers = heard_by[id] > std::max(1, missed_by[id]);
+    if (!is_alive(id)) continue;
+    Member& member = *by_id_[id];
+    member.is_heard_by_peers = heard_by[id] > std::max(1, missed_by[id]);
+    member.is_missed = 2 * silent_to[id] > heard_by[id] + missed_by[id] &&
+                       loop_.now() - member.heard_at > std::max(report_period_ + if_overdue, kLongestStumble / 2);
   }
   most_are_late_ = 2 * late > alive();
   // If it is the coordinator that is deaf, all the others are soon late.

@@ -73,6 +73,8 @@ class FailureDetector {
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
   bool is_late(MachineId id) const;  // Its last report may no longer be true.
+  // It is silent, and has not been taken for dead only because links hide that. It should be given nothing new.
+  bool is_missed(MachineId id) const { return is_alive(id) && by_id_[id]->is_missed; }
   // It has lately been a straggler under load, and nothing shows that it has been mended.
   bool is_doubted(MachineId id) const { return stragglers_.is_doubted(id); }
   bool settled(MachineId id) const;  // Up for long enough to be given its old work back.
@@ -90,6 +92,7 @@ class FailureDetector {
     std::optional<Time> far_since;
     bool written_off = false;
     bool is_heard_by_peers = false;
+    bool is_missed = false;
     FadingPeak jitter_s{5s};  // How late its reports have lately been.
     Duration hidden{};        // See patience_with().
     Duration longest_gap{};   // Between two of its reports, since the last update.

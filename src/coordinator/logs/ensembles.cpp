@@ -1,5 +1,7 @@
 #include "coordinator/logs/ensembles.hpp"
 
+#include <set>
+
 namespace tidelock {
 namespace {
 
@@ -67,12 +69,16 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_neede
   Ensemble ensemble{.code = code_for(log, seats_for(log))};
   std::vector<MachineId> wished = log.tail.ensemble.machines();
   wished.insert(wished.begin(), beside);
-  if (laggard != kNoMachine) {
-    const Seats others(reports_.racks(), [&](MachineId id) { return id != laggard && may_follow(log, id); });
-    if (others.width(log.is_feed, in_service_) < ensemble.code.n) laggard = kNoMachine;
+  std::set<MachineId> avoided;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    if (id == laggard || reports_.is_missed(id)) avoided.insert(id);
+  }
+  if (!avoided.empty()) {
+    const Seats others(reports_.racks(), [&](MachineId id) { return !avoided.contains(id) && may_follow(log, id); });
+    if (others.width(log.is_feed, in_service_) < ensemble.code.n) avoided.clear();
   }
   const auto fits = [&](MachineId id) {
-    return id == beside ? is_needed || may_lead(log, id) : id != laggard && may_follow(log, id);
+    return id == beside ? is_needed || may_lead(log, id) : !avoided.contains(id) && may_follow(log, id);
   };
   for (const MachineId id : account().add_ensemble(log.frame_bytes, ensemble.code, wished, fits))
     ensemble.members.push_back(plan_.member(id));
@@ -135,7 +141,7 @@ MachineId Ensembles::pick_helper(const std::vector<Holder>& holders, std::uint32
   std::vector<MachineId> company(holders.size());
   std::ranges::transform(holders, company.begin(), &Holder::machine);
   const auto is_free = [&](MachineId id) {
-    return has_room(id) && std::ranges::count(company, id) == 0 && is_eligible(id);
+    return has_room(id) && !reports_.is_missed(id) && std::ranges::count(company, id) == 0 && is_eligible(id);
   };
   // This is asked in every step for as long as there is none.
   bool any = false;

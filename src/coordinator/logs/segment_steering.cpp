@@ -1,6 +1,19 @@
 #include "coordinator/logs/segment_steering.hpp"
 
+#include <set>
+
 namespace tidelock {
+namespace {
+
+std::set<MachineId> hosts_of_the_newest_cells(const Plan& plan) {
+  std::set<MachineId> hosts;
+  for (NodeId node = 0; node < plan.placement.size() && plan.generation > 1; ++node) {
+    if (plan.cell_with(node).began == plan.generation) hosts.insert(plan.placement[node]);
+  }
+  return hosts;
+}
+
+}  // namespace
 
 bool SegmentSteering::awaited(const std::vector<Holder>& holders) const {
   return std::ranges::any_of(holders, [&](const Holder& holder) {
@@ -100,9 +113,15 @@ std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, 
   while (able.size() < survey.wanted) {
     Shard shard = survey.wants_wholes ? kWhole : 1;
     while (shard != kWhole && std::ranges::count(able, shard, &Holder::shard) > 0) ++shard;
-    const MachineId machine = ensembles_.pick_helper(able, bytes_of(log, segment, shard), [&](MachineId id) {
-      return !survey.repeats({id, shard}, able);
-    });
+    const auto pick_but = [&](const std::set<MachineId>& spared) {
+      return ensembles_.pick_helper(able, bytes_of(log, segment, shard), [&](MachineId id) {
+        return !spared.contains(id) && !survey.repeats({id, shard}, able);
+      });
+    };
+    // The emptiest machine has just been given the lost one's nodes, and a seal should not wait behind their backlog.
+    const bool holds_log_up = segment.epoch == plan_.logs[log].tail.epoch;
+    MachineId machine = holds_log_up ? pick_but(hosts_of_the_newest_cells(plan_)) : kNoMachine;
+    if (machine == kNoMachine) machine = pick_but({});
     if (machine == kNoMachine) break;
     able.push_back({machine, shard});
   }

@@ -39,6 +39,27 @@ TEST(DeepLinks, AFrozenMachineIsReplacedBeforeTheyRunDryAtAnySize) {
   }
 }
 
+TEST(DeepLinks, AMachineThatHasBeenSilentAlmostAsLongDoesNotTakeALostOnesPlaceInALog) {
+  Array array(14);
+  const Plan& plan = array.cluster.plan();
+  const MachineId second = plan.find_machine("m5");
+  const auto has_it = [&](const LogLayout& log) {
+    return log.tail.ensemble.includes(second) || (log.tail.successor && log.tail.successor->ensemble.includes(second));
+  };
+  const auto before = std::ranges::count_if(plan.logs, has_it);
+  array.computer(4).cut_power();
+  array.run_for(200ms);
+  array.computer(5).cut_power();
+  array.run_for(800ms);
+  ASSERT_FALSE(plan.machines[plan.find_machine("m4")].up);
+  ASSERT_TRUE(plan.machines[second].up);
+  EXPECT_LE(std::ranges::count_if(plan.logs, has_it), before);
+  for (const LogLayout& log : plan.logs) {
+    if (log.tail.head() == second) continue;  // A successor keeps the head.
+    EXPECT_FALSE(log.tail.successor && log.tail.successor->ensemble.includes(second)) << log.name;
+  }
+}
+
 TEST(DeepLinks, NothingHidesTheMachineOfTheOutputSoItsWatchersAreHeededAtOnce) {
   Array array(20);
   array.computer(1).pause_all();

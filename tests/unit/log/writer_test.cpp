@@ -14,11 +14,13 @@ constexpr std::uint32_t kFrameBytes = 4096;
 struct Writer : testing::Test {
   Writer() {
     head.network().serve(Lane::log, [this](ConnectionPtr accepted) {
-      head.own(std::move(accepted)).on_message = [this](const Message& message) {
+      connection = &head.own(std::move(accepted));
+      connection->on_message = [this](const Message& message) {
         EXPECT_EQ(expect<Append>(message).first, received);
         received += batches.emplace_back(message.body.size() / kFrameBytes);
       };
     });
+    writer.on_acked = [](const Acked&) {};
     world.run_for(1s);
     batches.clear();
   }
@@ -32,6 +34,7 @@ struct Writer : testing::Test {
                       .logs = {{.frame_bytes = kFrameBytes, .tail = {.ensemble = {{{.machine = 0}, {.machine = 0}}}}}}};
   LogWriter& writer =
       client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), directory}, 0, 0, kLogWindowBytes);
+  Connection* connection = nullptr;
   Round received = 0;
   std::vector<Round> batches;
 };
@@ -67,6 +70,24 @@ TEST_F(Writer, FeedsTakeTurnsOnlyWhereEachMachineHasAPartOfHundreds) {
   EXPECT_EQ(batches_in_a_trickle(), (std::vector<Round>{1, 39}));
   directory.machines.resize(8);
   EXPECT_GE(batches_in_a_trickle().size(), 3U);
+}
+
+TEST_F(Writer, KeepsMostOfAFeedsBacklogUntilItsHeadHasCommittedANewRound) {
+  directory.logs[0].is_feed = true;
+  directory.machines[0].up = false;
+  directory.logs[0].tail.epoch = 1;
+  directory.logs[0].tail.first = 256;
+  world.run_for(100ms);
+  for (int i = 0; i < 20; ++i) push(256);
+  directory.machines[0].up = true;
+  world.run_for(100ms);
+  EXPECT_EQ(received, 6 * 256U);
+  send(*connection, Acked{256});
+  world.run_for(100ms);
+  EXPECT_EQ(received, 7 * 256U);
+  send(*connection, Acked{257});
+  world.run_for(100ms);
+  EXPECT_EQ(received, 20 * 256U);
 }
 
 }  // namespace
