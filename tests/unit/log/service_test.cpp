@@ -209,6 +209,11 @@ TEST_F(LongLog, IsReadUpToTheEndOfAPin) {
 // With one batch an answer, a pump whose loop is slow would fall further behind for ever.
 TEST_F(LogServices, AReaderBesideTheHeadGetsItsBacklogInOneAnswer) {
   constexpr Round kPush = 80 * kKiB / kFrameBytes;
+  fail_over_to(0, 1);
+  latest.logs[0].tail.ensemble = {{{0, 1}, {1, 2}, {2, 3}, {3, 4}}};
+  latest.logs[0].tail.ensemble.code = {.k = 2, .w = 4, .n = 4};  // Only a coded log's batches stay in memory.
+  tell({0, 1, 2, 3});
+  writers_view = latest;
   for (int batch = 0; batch < 8; ++batch) {
     writer->push(Buffer(std::string(kPush * kFrameBytes, 'x')));
     ASSERT_TRUE(world.run_until([&] { return writer->settled(); }, world.now() + 20s));
