@@ -50,6 +50,9 @@ inline Duration patience_with(const ClusterMap& map, MachineId id) {
 }
 
 // From the end of one report to the next, or of one step.
-inline Duration rest_for_logs(const ClusterMap& map) { return grace_for_logs(map) / 20; }
+inline Duration rest_for_logs(const ClusterMap& map) {
+  const Duration grace = grace_for_logs(map);
+  return std::max(grace / 20, std::min<Duration>(grace / 7, 80ms));
+}
 
 }  // namespace tidelock

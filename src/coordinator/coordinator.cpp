@@ -15,7 +15,8 @@ constexpr Duration kPulsePeriod = 100ms;
 constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph, which then waits for its successor.
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
-constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
+constexpr Duration kLenderLinger = 5s;   // How long a run stays open after a re-run of it.
+constexpr std::size_t kFewLinks = 8192;  // To encode a status of more would hold up this machine's logs.
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
@@ -347,21 +348,28 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
     if (question.with_telling_links) keep_telling_links(status, question.links_of.value_or(""));
   }
   const bool has_links = !status.links.empty();
+  const bool is_long = status.links.size() > kFewLinks;
   const Request again{.verb = question.lists ? Verb::list : Verb::status,
                       .run = question.run,
                       .links_of = question.links_of,
                       .with_telling_links = question.with_telling_links};
-  std::vector<std::function<void(bool)>> answers;
-  for (const Buffer bytes = encode(Answer{.status = std::move(status), .pulse = pulse_to_name()});
-       Session * session : sessions) {
-    answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
-      if (!outdated) return session->connection->send(Answer::kType, bytes, {});
+  std::vector<std::function<void(const Buffer*)>> answers;  // Each is given nothing if the status is outdated.
+  for (Session* session : sessions) {
+    answers.emplace_back(session->life.guard([this, session, again](const Buffer* bytes) {
+      if (bytes != nullptr) return session->connection->send(Answer::kType, *bytes, {});
       if (!session->request) session->request.emplace(loop_, state_, again);
     }));
     session->request.reset();
   }
-  const auto send_all = [answers](bool outdated) {
-    for (const auto& answer : answers) answer(outdated);
+  const auto tell_all = [answers](const Buffer* bytes) {
+    for (const auto& answer : answers) answer(bytes);
+  };
+  const auto whole = std::make_shared<const Answer>(Answer{.status = std::move(status), .pulse = pulse_to_name()});
+  const auto send_all = [&loop = loop_, whole, is_long, tell_all](bool outdated) {
+    if (outdated) return tell_all(nullptr);
+    const auto work = [whole] { return encode(*whole); };
+    const auto done = [tell_all](const Buffer& bytes) { tell_all(&bytes); };
+    is_long ? loop.offload(work, done) : done(work());
   };
   if (run == nullptr) return send_all(false);
   run->save_progress(map().runs.at(question.run), has_links, has_store(), send_all);
