@@ -15,6 +15,7 @@ constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link i
 constexpr Duration kLongestBeat = 20ms;
 constexpr Duration kHoldPerTrunk = 16ms;  // Likewise, where links are deep.
 constexpr std::size_t kManyTrunks = 8;
+constexpr std::size_t kWorthSharingBytes = 4 * kMiB;  // That all its links can hold.
 
 Trunk::Timing timing_for(const RelayJob& job, MachineId peer) {
   constexpr int kShares = 16;
@@ -96,6 +97,15 @@ void Relay::greet(Caller& caller, const Message& message) {
   const auto trunk = trunks.find({hello.from, hello.from_cell});
   if (hello.era == job.era && hello.to == job.incarnation && trunk != trunks.end() && connection->may_write())
     trunk->second.attach(std::move(connection));
+}
+
+bool Relay::has_work_to_share() const {
+  std::size_t bytes = 0;
+  for (const auto& [cell, work] : cells_) {
+    for (const Crossing& crossing : work.job.crossings)
+      bytes += std::size_t{crossing.ring.bound()} * crossing.ring.frame_bytes;
+  }
+  return bytes >= kWorthSharingBytes;
 }
 
 void Relay::on_bell() {

@@ -27,6 +27,9 @@ class Relay {
   // In place of any job of the same cell. Trunks between the same cells as before stay as they are.
   void start(RelayJob job);
   void on_bell();
+  // Whether other cores could speed it up. Shallow links go at their bound for each round trip, to which a job for
+  // another thread would add two wake-ups. See journal/frames/catching-up-and-growth.md.
+  bool has_work_to_share() const;
 
  private:
   struct Caller {

@@ -104,7 +104,10 @@ std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
 std::uint64_t LinuxHost::history_budget_bytes() { return available_memory() / 8; }
 
 void LinuxHost::start_relay(RelayJob job) {
-  relay_loop_.post([this, job = std::move(job)] { relay_.start(job); });
+  relay_loop_.post([this, job = std::move(job)] {
+    relay_.start(job);
+    relay_loop_.may_share = relay_.has_work_to_share();
+  });
 }
 
 }  // namespace tidelock

@@ -105,7 +105,7 @@ void EventLoop::run_elsewhere(Task work, Task done) {
 
 bool EventLoop::would_share(std::size_t bytes) {
   if (!crew_) return false;  // The loop is being destroyed.
-  return shares_when ? shares_when() : bytes >= kWorthSharingBytes && crew_->is_needed();
+  return shares_when ? shares_when() : may_share && bytes >= kWorthSharingBytes && crew_->is_needed();
 }
 
 void EventLoop::run_beside(Task work, Task done) { crew_->run(std::move(work), std::move(done)); }

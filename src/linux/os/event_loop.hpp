@@ -59,6 +59,7 @@ class EventLoop final : public Loop {
   void after(Duration delay, Task task) override;
   void post(Task task) override;
   bool would_share(std::size_t bytes) override;
+  bool may_share = true;  // However busy it is.
   // For tests, which cannot count on being busy: the answer to that, in place of its own.
   std::function<bool()> shares_when;
 
