@@ -312,7 +312,7 @@ void FailureDetector::hear_witnesses() {
   // They do not all become so at one instant, and the first must not be taken for the only one.
   std::size_t quiet = 0;
   for (MachineId id = 0; id < by_id_.size(); ++id)
-    quiet += is_alive(id) && loop_.now() - by_id_[id]->heard_at > report_period_ + tolerance() / 2 ? 1 : 0;
+    quiet += is_alive(id) && loop_.now() - by_id_[id]->heard_at > report_period_ + if_overdue / 2 ? 1 : 0;
   if (2 * quiet >= alive()) return;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
