@@ -31,3 +31,10 @@ They were not measured apart. Milliseconds until the rewind was written:
 |---|---|---|
 | the simulator, nine moments in a pulse's period: killed | 128 to 149 | 64 to 80 |
 | the same: power cut | 503 to 525 | 158 to 178 |
+| 6 machines at 20,000 rounds/s on six cores of a busy host, in turns: killed | 135; 150; 192 | 101; 107; 95 |
+| the same: frozen | 528; 502; 562 | 181; 155; 189 |
+
+The reader's gaps in those runs were 0.29; 0.35; 0.43 s before and 0.29; 0.23; 0.20 after for a kill, and 0.62; 0.65; 0.75 and 0.35; 0.21; 0.24 for a freeze. The later build also takes fewer nodes back.
+On an idle host of 32 cores, the longest gap for three lost machines was 0.22 s, in one run.
+
+In the two worst runs the reader came 0.07 s after the nodes were back. It looks at etcd every 50 ms while it waits, and at its source every 25, which would fit. That was not changed.
