@@ -9,6 +9,8 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Only the cells that failed go back](recovery/confined-recovery.md), which replaced [Everyone rewinds; no link keeps a history](recovery/rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](recovery/where-to-cut.md)
 - [Cuts at fixed rounds, and a start that waits for nobody downstream](recovery/cuts-at-fixed-rounds.md)
+- [Orphans get a cell of their own](recovery/several-cells.md)
+- [Records stay apart from checkpoints](recovery/records-and-checkpoints.md)
 - [One plan in etcd, and a coordinator with no lease](recovery/one-plan-and-a-coordinator.md)
 - [A run's records are a Merkle tree, and an ended run is closed](recovery/runs-and-their-records.md), which replaced [When the plan fills up](recovery/when-the-plan-fills.md)
 - [The disks are the truth: noticing an old etcd, and rebuilding it](recovery/the-disks-are-the-truth.md)

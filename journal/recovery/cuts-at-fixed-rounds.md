@@ -98,7 +98,7 @@ That fell to whichever loop or node let go last. A thread now does it, 0.4 s lat
 In six of each before those, on a still busier host, the medians were 272 and 316, the other way round. So only the saving of CPU on that path is sure, and **250 ms is not reached on a busy host.**
 
 **Machines that take in orphans still go back with them.** A machine has one cell of a run, with one region and one trunk to each peer, so new nodes mean a new cell. A second cell beside the first would need trunks, reports and plans
-to name cells and not machines. Giving all orphans to one machine would send fewer nodes back, but double its load. Neither was built.
+to name cells and not machines. Giving all orphans to one machine would send fewer nodes back, but double its load. Neither was built then; [the first was later](several-cells.md).
 
 ## What went wrong
 
@@ -127,7 +127,7 @@ Two more cost only a retry or a record, and are caught by chosen faults in `conf
 
 ## What is left
 
-- Held, safe and retained cuts are one kind of snapshot with different lifetimes, but a stretch's record is still taken, stored and copied apart. It carries fingerprints, and its stride is no power of two in stored runs.
+- Held, safe and retained cuts are one kind of snapshot with different lifetimes, but a stretch's record is still taken, stored and copied apart. It carries fingerprints, and its stride is no power of two in stored runs. [It stays so](records-and-checkpoints.md).
 - Snapshots are still fetched on the coordinator's order, and not pushed. That makes a copy about two report periods later, and none is made while there is no coordinator.
 - The coordinator made its table of snapshots anew in each step, which was a quarter of its time among 499 machines. It now makes only the changes; the gain has not been measured.
 - One large state still makes cuts rare for its whole part.
