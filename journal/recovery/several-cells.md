@@ -34,6 +34,11 @@ These are 38 agents on four cores of a host at a load of 60 to 170, by turns. "B
 
 The 3 were at a load of about 150. Our guess is a starved machine that was set aside; it was not traced.
 
+**Eight later runs were far worse:** 78 to 84 sound nodes went back in each, where the earlier build, by turns with two of them, gave 2 and 6. Slow machines had begun to be relieved meanwhile.
+In four of the six whose logs we read, the coordinator set its own machine aside as slow to reach, and in five, starved coordinators then replaced one another.
+In the one such rewind that we traced, three nodes had to move, from round 6,400. Their newest snapshots on other machines were at 3,584, and the histories began at 4,256, so 90 nodes went back.
+Snapshots are copied only on the coordinator's order, so one that stalls for over 2 s lets the copies grow older than the histories. Pushing them unasked should cure that, and was not built.
+
 ## What it costs
 
 Four agents on four cores ran 155 small nodes flat out, and one was killed. These are µs of CPU for a round afterwards, by turns, in two sittings. Before the kill it was 220 to 236, and then 226 to 260.
