@@ -39,3 +39,5 @@ A simulated machine's clock now moves by 1 ns at each reading. With that alone, 
 | Flat out, the first remedies did harm: 11,302 rounds/s and 8 rewinds, where the bare program made 15,279. Four machines were laggards in the third second. | Nobody lags in the first four seconds. |
 | One more was set aside for a feed that went at under 0.8 of the best rate, which these machines all do at times. | With no schedule a feed owes 0.4, as the run does. |
 | That feed was then moved three times, each time to an empty machine that had lately been slow, and two of those were set aside in turn. | A sender that is set aside explains its own path. A doubted machine with no trunks counts as having the longest queues. |
+
+That left a question for a third cluster: with those rules, is flat out as fast as it was with no remedies, and do five minutes keep their schedule?
