@@ -12,6 +12,8 @@ constexpr double kGain = 0.05;
 constexpr double kClearlySlower = 0.8;
 constexpr double kOnSchedule = 0.9;  // A window's rate is blurred by when the reports come.
 constexpr int kStrikes = 2;
+constexpr int kLooksToStaySlow = 5;  // Flat out, the whole cluster slumps for two or three at times.
+constexpr double kSomeOfTheSlack = 0.05;
 constexpr int kLooksToWarmUp = 4;  // Nodes race through their links' first frames, and touch new memory.
 constexpr int kMostMoves = 2;
 constexpr Duration kMoveMemory = 600s;
@@ -51,7 +53,7 @@ const std::vector<MachineId>& Laggards::update(const Plan& plan, const RunReport
   for (Family& family : families_) {
     look_at(family, plan, progress, elapsed, now);
     for (const Sibling& each : family.siblings) {
-      if (each.strikes >= kStrikes && each.moves < kMostMoves && reports.latest(each.machine) != nullptr &&
+      if (each.is_laggard && each.moves < kMostMoves && reports.latest(each.machine) != nullptr &&
           !awaits_its_sender(each, reports, progress))
         lags[each.machine] = std::max(lags[each.machine], each.lag);
     }
@@ -75,20 +77,25 @@ void Laggards::look_at(Family& family, const Plan& plan, const Progress& progres
   if (is_warm) family.best_rate.add(steady_rate, now);
   const double best = family.best_rate.at(now);
   const double scheduled = kOnSchedule * plan.options.clock.rate;
-  const double enough = scheduled > 0 && best >= scheduled ? scheduled : kClearlySlower * best;
+  const bool is_flat_out = scheduled == 0 || best < scheduled;
+  const double enough = is_flat_out ? kClearlySlower * best : scheduled;
 
   for (Sibling& each : family.siblings) {
     const auto [machine, cell] = plan.cell_with(each.node);
     const Round round = progress.nodes[each.node].round;
     const double lag = (middle - static_cast<double>(round)) / each.slack;
     if (now - each.moved_at > kMoveMemory) each.moves = 0;
-    if (machine != each.machine && each.strikes >= kStrikes) ++each.moves, each.moved_at = now;
+    if (machine != each.machine && each.is_laggard) ++each.moves, each.moved_at = now;
     const bool is_same = machine == each.machine && cell == each.cell;
-    const bool lags = static_cast<double>(round - each.round) < enough * to_seconds(elapsed) &&
-                      lag >= kMostOfTheSlack && lag > each.lag - kGain && each.slack >= kLeastSlackS * enough;
+    const bool is_slow = static_cast<double>(round - each.round) < enough * to_seconds(elapsed) &&
+                         lag >= kSomeOfTheSlack && lag > each.lag - kGain && each.slack >= kLeastSlackS * enough;
     // One that stands still may be dead, or be waiting for something else.
-    if (round > each.round) each.strikes = std::clamp(each.strikes + (lags ? 1 : -1), 0, kStrikes);
-    if (!is_same || !is_warm) each.strikes = 0;
+    if (round > each.round) {
+      each.strikes = std::clamp(each.strikes + (is_slow && lag >= kMostOfTheSlack ? 1 : -1), 0, kStrikes);
+      each.slow_looks = is_slow ? std::min(each.slow_looks + 1, kLooksToStaySlow) : each.slow_looks / 2;
+    }
+    if (!is_same || !is_warm) each.strikes = each.slow_looks = 0;
+    each.is_laggard = each.strikes == kStrikes && (!is_flat_out || each.slow_looks == kLooksToStaySlow);
     std::tie(each.machine, each.cell, each.round, each.lag) = std::tuple(machine, cell, round, lag);
   }
 }

@@ -26,8 +26,10 @@ class Laggards {
     MachineId machine = kNoMachine;
     Generation cell = 0;
     Round round = 0;
-    double lag = 0;  // As a share of its slack.
-    int strikes = 0;
+    double lag = 0;      // As a share of its slack.
+    int slow_looks = 0;  // At which it was behind at all, and not gaining,
+    int strikes = 0;     // and far behind.
+    bool is_laggard = false;
     int moves = 0;  // That it has made while it lagged.
     Time moved_at{};
   };
