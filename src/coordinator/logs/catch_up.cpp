@@ -131,6 +131,12 @@ bool has_met_other_input(const Plan& plan) {
   });
 }
 
+// Then it has saved nothing beyond its end, whatever the disks have.
+bool is_sealed_since_any_doubt(const LogLayout& log, Epoch epoch) {
+  const auto is_earlier = [&](const Abandoned& old) { return number_of(old.epoch) < number_of(epoch); };
+  return !log.returned && log.find_segment(epoch) != nullptr && std::ranges::all_of(log.abandoned, is_earlier);
+}
+
 void add_holders(Segment& segment, const std::vector<Holder>& more) {
   for (const Holder& holder : more) {
     if (!segment.is_held_by(holder.machine)) segment.holders.push_back(holder);
@@ -284,6 +290,7 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
       if (reports.holding(id, log) == nullptr) continue;
       for (const EpochCopy& copy : reports.holding(id, log)->copies) {
         if (number_of(copy.epoch) >= plan.least_epoch_number || copy.shard != kWhole) continue;
+        if (is_sealed_since_any_doubt(plan.logs[log], copy.epoch)) continue;
         const Round on_two = std::min(furthest[copy.epoch], own_end(plan, log, copy));
         mark.most_before = std::max(mark.most_before, std::min(on_two, plan.logs[log].least_sure_end()));
         furthest[copy.epoch] = std::max(furthest[copy.epoch], copy.rounds.end());

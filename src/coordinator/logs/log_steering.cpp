@@ -290,6 +290,8 @@ bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
   });
   const bool needs_one_rack = complete < k + losses && survey.lacks_seconds && remedy != Remedy::accept_loss;
   if (complete >= enough && !needs_one_rack && !reports_.calling_roll()) return true;
+  // What has been fetched may yet reach a disk, and must not pass for rounds that the seal did not know of.
+  if (rounds.end < tail.copy.end) tail.spared_end = std::max(tail.spared_end, tail.copy.end);
   // They fetch only what the plan lists, so that must include all that is waited for.
   if (tail.state != TailState::copying || tail.copy.end != rounds.end || rounds.first < tail.copy.first)
     tail.copy = rounds;
