@@ -65,6 +65,8 @@ const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidel
 Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
   // The recovery may be over before that status goes out, and it must then be of the run.
   if (request_.verb == Verb::status && map.phase != Phase::normal) return outcome_ = {}, try_once(map, next);
+  const Plan* plan = request_.verb == Verb::stop || request_.verb == Verb::submit ? map.find(request_.run) : nullptr;
+  if (plan != nullptr && plan->state != RunState::deleted) begin_anew_if_overruled(*plan, map);
   if (outcome_.kind == Result::pending) outcome_ = try_once(map, next);
   if (request_.run != 0 && map.phase == Phase::normal) state_.working_set.want(request_.run, kLinger);
   return outcome_.kind == Result::done && has_closed(map) ? Outcome{} : outcome_;
@@ -148,6 +150,16 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   if (request_.verb == Verb::seal && request_.log) run->steering()->force_seal(*request_.log, request_.epoch);
   if (request_.verb == Verb::open && request_.log) run->steering()->open_feed(*request_.log);
   return {Result::done};
+}
+
+// A submission that a returning disk has brought is older than this order, whatever number its clock gave it.
+void RequestHandler::begin_anew_if_overruled(const Plan& plan, const ClusterMap& map) {
+  const auto before = std::exchange(last_submission_, std::pair(plan.submission, plan.submitted_in));
+  if (!before || before->first == plan.submission) return;
+  if (plan.submitted_in != before->second && plan.submitted_in.term == plan.stamp_at(map.history.now()).term) return;
+  if (outcome_.kind == Result::done) outcome_ = {};
+  carried_out_.reset();
+  stop_order_ = UINT64_MAX;
 }
 
 // Nothing if it may go. Machines that are away may have a fork's files only in the folder of the run that it has left.

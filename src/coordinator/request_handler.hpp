@@ -39,6 +39,7 @@ class RequestHandler {
   void look_for_graph();
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);
+  void begin_anew_if_overruled(const Plan& plan, const ClusterMap& map);
   Outcome await_disks(const Plan& plan, const ClusterMap& map);
 
   Loop& loop_;
@@ -49,6 +50,7 @@ class RequestHandler {
   bool has_recovered_ = false;
   std::uint64_t stop_order_ = UINT64_MAX;                 // As first proposed. Any later order stands in for it.
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
+  std::optional<std::pair<std::uint64_t, Position>> last_submission_;  // The plan's at the last look, and its stamp.
   bool has_seen_graph_ = false;
   bool looking_for_graph_ = false;
   Lifetime life_;

@@ -606,6 +606,31 @@ TEST_F(Wings, AMachineThatIsAloneConfirmsNoOrder) {
   EXPECT_TRUE(is_confirmed(Verb::remove));
 }
 
+// The east has resumed the run by a clock that was ahead, and returns while the west's stop waits for a second disk.
+TEST_F(Wings, AStopThatIsOverruledBeforeItIsConfirmedIsCarriedOutAgain) {
+  begin(6);
+  move_clocks(1h);
+  leave_on(east);
+  resume();
+  move_clocks(-1h);
+  restart_with({}, {"m3", "m4"});
+  recover(2);
+  const RunId run = id_of("pair");
+  const auto asker = client();
+  cluster.machine("m4").computer().drive().hang(Drive::Hang::writes);
+  std::optional<Answer> answer;
+  const ControlCall call(asker.second, {Verb::stop, run}, [&](const Answer& given) { answer = given; });
+  world.run_for(200ms);
+  ASSERT_FALSE(answer);
+  for (const std::string& name : east) cluster.machine(name).start();
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().under_way(); }, world.now() + 2s));
+  cluster.machine("m4").computer().drive().hang(Drive::Hang::nothing);
+  ASSERT_TRUE(world.run_until([&] { return answer.has_value(); }, world.now() + 30s));
+  EXPECT_EQ(answer->failure + answer->refusal, "");
+  world.run_for(10s);
+  EXPECT_EQ(status_of("pair").state, RunState::stopped);
+}
+
 TEST_F(Wings, AMemberThatHadSavedNoPlanIsNoStrangerForHavingRunAlone) {
   cluster.add_machines(3);
   world.run_for(1s);
