@@ -622,7 +622,7 @@ TEST_F(Wings, AStopThatIsOverruledBeforeItIsConfirmedIsCarriedOutAgain) {
   const ControlCall call(asker.second, {Verb::stop, run}, [&](const Answer& given) { answer = given; });
   world.run_for(200ms);
   ASSERT_FALSE(answer);
-  for (const std::string& name : east) cluster.machine(name).start();
+  start_all();
   ASSERT_TRUE(world.run_until([&] { return cluster.plan().under_way(); }, world.now() + 2s));
   cluster.machine("m4").computer().drive().hang(Drive::Hang::nothing);
   ASSERT_TRUE(world.run_until([&] { return answer.has_value(); }, world.now() + 30s));
