@@ -72,7 +72,7 @@ def empty_mounts(n):
             for feed in stranded:  # The others cannot know that nothing was acknowledged. The seal must lose nothing.
                 n.recorder.await_status(lambda status, feed=feed: not entry(status, feed)["open"] and
                                         all(machine["up"] for machine in status["machines"]))
-                n.order("seal", feed, "--accept-loss")
+                n.order("seal", feed, "--accept-loss", needless="needs no sealing")
             quiet.close()
             n.settle()
 
