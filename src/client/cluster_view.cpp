@@ -6,6 +6,7 @@
 
 namespace tidelock {
 namespace {
+constexpr int kMostMisnumbered = 3;  // Once, etcd may only have been restored between two reads.
 constexpr Duration kRestingPeriod = 2s;
 constexpr Duration kHurriedPeriod = 20ms;
 constexpr Duration kOpeningPause = 500ms;
@@ -69,7 +70,8 @@ void ClusterView::choose(RunChoice choice) {
   plan_ = {};
   told_.clear();
   told_under_plan_.clear();
-  current_ = is_plan_current_ = deleted_ = is_overruled_ = is_misnumbered_ = false;
+  current_ = is_plan_current_ = deleted_ = is_overruled_ = false;
+  misnumbered_ = 0;
   poll();
 }
 
@@ -87,7 +89,7 @@ void ClusterView::check_run_exists() const {
   if (is_overruled_ || (stranded_since_ && loop_.now() - *stranded_since_ > kStrandedPatience))
     throw Failure("the disks disagree on the input of run " + choice_.name +
                   ", and another version has that name now; see `tidelock status`");
-  if (loader_ && (loader_->damaged() || is_misnumbered_) && plan_.run == 0) {
+  if (loader_ && (loader_->damaged() || misnumbered_ >= kMostMisnumbered) && plan_.run == 0) {
     throw Failure("etcd has lost that run's records; `tidelock recover` rebuilds them");
   }
 }
@@ -147,7 +149,7 @@ void ClusterView::poll() {
   told_at_poll_ = told_;
   next_poll_ = polled_at_ + resting_period();
   // After a restore, the same revision may have another record.
-  if (++polls_ % kPollsPerFullRead == 0 || (loader_ && loader_->has_missed())) revision_ = kAbsent;
+  if (++polls_ % kPollsPerFullRead == 0 || misnumbered_ > 0 || (loader_ && loader_->has_missed())) revision_ = kAbsent;
   store_.get(kClusterKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
     store_is_silent_ = !stored;
     if (!stored) return finish(current_);
@@ -272,8 +274,8 @@ void ClusterView::take(Plan plan) {
   if (has_all != true) return finish(has_all.has_value());
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
-  is_misnumbered_ = !plan.numbering.fits(cluster_.machines);
-  if (is_misnumbered_) return finish(false);
+  misnumbered_ = plan.numbering.fits(cluster_.machines) ? 0 : std::min(misnumbered_ + 1, kMostMisnumbered);
+  if (misnumbered_ > 0) return finish(false);
   adopt(std::move(plan));
   told_under_plan_ = told_at_poll_;
   is_plan_current_ = true;

@@ -98,8 +98,8 @@ class ClusterView {
   bool current_ = false;
   bool is_plan_current_ = false;  // And it is the plan that that record names.
   bool deleted_ = false;
-  bool is_overruled_ = false;    // The history that it has followed is no longer the run's.
-  bool is_misnumbered_ = false;  // Its records are from before the cluster's own was lost.
+  bool is_overruled_ = false;  // The history that it has followed is no longer the run's.
+  int misnumbered_ = 0;        // Reads in a row at which its records were from before the cluster's own was lost.
   std::optional<Time> stranded_since_;
   std::uint64_t polls_ = 0;
   bool polling_ = false;

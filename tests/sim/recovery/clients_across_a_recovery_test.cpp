@@ -174,6 +174,29 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
     EXPECT_THAT(each->failure, HasSubstr("the disks disagree"));
 }
 
+// The two snapshots number their machines differently.
+TEST_F(ClientsAcrossARecovery, TakeNoRestoreBetweenTwoOfTheirReadsForDamage) {
+  begin(3);
+  resume("later");
+  world.run_for(15s);
+  const Etcd::Image before = world.etcd().snapshot();
+  restart_with({}, {"m2"});
+  leave_on(all());
+  recover(3);
+  world.run_for(15s);
+  const Etcd::Image after = world.etcd().snapshot();
+  cut_all_power();
+  for (Duration delay = 0us; delay < 6ms; delay += 200us) {
+    cluster.restore_etcd(after);
+    Process& process = console.spawn("client");
+    auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store(), RunChoice{"pair"});
+    world.run_for(delay);
+    cluster.restore_etcd(before);
+    for (int look = 0; look < 500; ++look, world.run_for(1ms)) ASSERT_NO_THROW(view.check_run_exists());
+    process.kill();
+  }
+}
+
 // Only one disk hears of a resumption, in which nothing is saved. There is input for more output than there is.
 // The parameter is the number of machines. Among fewer than five, the output has no end until that one is forgotten.
 struct ALateDisk : ClientsAcrossARecovery, testing::WithParamInterface<std::uint32_t> {};
