@@ -136,7 +136,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 
 - [The simulated world](testing/simulated-world.md)
 - [What the seeds found](testing/what-the-seeds-found.md)
-- [Fourteen seeds that failed](testing/fourteen-seeds.md), and [sixty thousand fresh ones](testing/sixty-thousand-seeds.md)
+- [Fourteen seeds that failed](testing/fourteen-seeds.md), [sixty thousand fresh ones](testing/sixty-thousand-seeds.md), and [fresh seeds again](testing/fresh-seeds-again.md)
 - [What the operators found](testing/what-the-operators-found.md)
 - [Simulating a crowded machine](testing/simulating-a-crowd.md)
 - [Fuzzing the protocols](testing/fuzzing-the-protocols.md)
