@@ -6,7 +6,7 @@
 One host has no network card, disk or power of a machine's own to take away, and none of the cloud's stumbles. Do the links now hide each fault at 0.7 of a bare program's rate, and what is flat out at each size?
 64 antennas on 75 machines show what to mend, and 128 on 150 give the figures.
 
-[docs/performance.md](../../docs/performance.md#the-real-job-on-real-machines) has the runs of 3c5bf2ec. Those on 150 took 178 core-hours, and those on 19 and 75 took 117.
+[docs/performance.md](../../docs/performance.md#the-real-job-on-real-machines) has 3c5bf2ec's runs on 19 and 75. Those on 150 took 178 core-hours, and those on 19 and 75 took 117.
 
 ## Flat out on 75
 
@@ -39,6 +39,37 @@ At 11,000 rounds/s and 4c3bce9e it saved 10,986, with 5.9 s of latency. Times ar
 | a rack of five loses its power | 1.87 | 21 | 5.0 | 4.11 | over 13 |
 
 When the coordinator changed, the feed lag was forgotten, and the output ran 2.4 s ahead and emptied the links. That was mended before the run on 150.
+
+## Five minutes on 150, at 3c5bf2ec
+
+On the 150, asked for 13,200, which is 0.7 of the bare program's median:
+
+| saved | longest gap | behind the antennas | ticks stalled | samples centred | acknowledged | memory on the fullest machine |
+|---|---|---|---|---|---|---|
+| 13,202 | 0.11 s | 0.17 to 0.76 s | 0.0% | 100% | median 28 ms, 99% within 104 | 1,304 MB, and 1,350 from the third minute on |
+
+No node went back. The links are sized for 20,000 rounds/s, so at this rate a sample takes **4.8 s** from its antenna to the reader. That latency is what hides the faults below.
+
+## Ten faults on 150 machines
+
+One run on the 150 at the same rate, with a fault every 15 to 20 s. Where a machine that was struck headed a feed, its antenna was on another. Times are in seconds.
+
+| fault | longest gap in the output | nodes that went back, of 385 | until they were back | longest wait for an acknowledgement | until on schedule |
+|---|---|---|---|---|---|
+| a node killed | 0.04 | 3 | 0.8 | 0.64 | 1.5 |
+| a machine frozen for 3 s | 0.04 | 3 | 1.3 | 2.14 | 6.3 |
+| power lost | 0.04 | 2 | 0.5 | 1.62 | 0 |
+| cut off | 0.28 | 4 | 1.3 | 1.85 | 5.3 |
+| a disk at 40 MiB/s | 0.08 | none | | 0.43 | 0 |
+| a network at 400 Mbit/s | 0.09 | 4 | 1.6 | 2.58 | 6.7 |
+| 5% loss | 0.15 | none | | 0.78 | 7.4 |
+| the coordinator frozen for 5 s | 0.04 | none | | 1.09 | 0 |
+| the output's machine frozen for 3 s | 1.63 | 3 | 1.6 | † | † |
+| a rack of ten loses its power | 0.16 | 45 | 3.2 | † | † |
+
+† Four seconds before the output's machine was struck, another slowed by itself. First a feed that was sent to it fell behind, and then one that it sent. Neither was moved, and **the run ended 14 s behind.**
+
+Flat out, those 150 made 24,702; 14,149; 19,414, against the bare program's 27,416; 17,220; 18,837.
 
 ## What is left
 

@@ -41,3 +41,28 @@ A simulated machine's clock now moves by 1 ns at each reading. With that alone, 
 | That feed was then moved three times, each time to an empty machine that had lately been slow, and two of those were set aside in turn. | A sender that is set aside explains its own path. A doubted machine with no trunks counts as having the longest queues. |
 
 That left a question for a third cluster: with those rules, is flat out as fast as it was with no remedies, and do five minutes keep their schedule?
+
+## The third cluster
+
+Every byte of every run here and above was checked. The three clusters took 385 core-hours.
+
+| build | flat out | rewinds | bare, in turn |
+|---|---|---|---|
+| 0fcd699d, with the rules above | 20,663; 20,170; 20,187 | 3; 4; 3 | 23,865; 21,647; 24,343 |
+| d78cf541: a laggard must have been slow for 5 s | 24,764; 20,497; 20,050 | 2; 2; 1 | 18,751; no progress; 23,467 |
+| in turn with that, the first cluster's build, which relieves nobody | 23,436; 16,421; 23,693 | none | the same |
+
+In the first three, twenty feeds at once waited for a second, and up to five machines were set aside as the slump ended. Hence the longer wait, which has no test of its own.
+**Flat out, we cannot tell that the remedies gain or cost anything:** the means are 21,770 with them and 21,183 without, and the medians 20,497 and 23,436. Runs of 14 s may be too short to repay a move.
+
+[The five minutes](../../docs/performance.md#five-minutes-with-no-fault-inflicted) missed the aim of 1 s behind the usual lag. Every feed that was over 1.7 s late was sent from a machine that had been set aside.
+Moving the head cannot help a sender that is itself starved. An antenna outside the cluster would not share its machine's fate; that was not measured.
+
+## What is left
+
+- At 400 Mbit/s a machine with one node was only left out of the logs. Its pings then failed, and a sound peer was taken for cut off before it was.
+- After a rack is lost, most spares have a feed already, and the next slow machine has nowhere good to go.
+- None of this has run on more than 150 machines.
+- On one idle host, at 20,000 rounds/s behind shallow links, a machine that stutters left the run 2.5 s behind for two victims of three. At 8,000 it was set aside in 0.17 s, so we suspect a want of room to catch up.
+- On that host, 900 processes flat out once stood for 60 s. Its cores waited for other tenants for about 60 s each in those minutes, which may be the cause. Three runs on a starved host did not stand.
+  A comparison of these two with the earlier commit was cut off by too short a time limit, for both commits.

@@ -15,8 +15,8 @@ No seed counts twice. Failures are in brackets. The protocols' last planned chan
 | 50c734f4 | 2,450 (1) | 2,450 | 2,450 | 2,400 (1) | 2,400 (1) | 2,400 | 2,450 | 2,450 | 19,450 (3) |
 | ac63b454 | 2,300 | 2,300 | 2,300 | 2,350 | 2,250 | 2,350 | 2,350 | 2,300 | 18,500 |
 | b7af2c54 | 400 | 400 | 350 | 350 | 350 | 350 | 350 | 400 | 2,950 |
-| 2ac4b1c9 | 400 (1) | 300 | 350 | 400 | 50 | 450 | 450 | 350 | 2,750 (1) |
-| all | 13,200 (2) | 13,100 (1) | 13,100 | 13,150 (3) | 12,700 (2) | 13,200 | 13,250 | 13,150 | 104,850 (8) |
+| 2ac4b1c9 | 4,300 (2) | 4,200 | 4,200 | 4,250 | 3,750 | 4,350 | 4,300 | 4,250 | 33,600 (2) |
+| all | 17,100 (3) | 17,000 (1) | 16,950 | 17,000 (3) | 16,400 (2) | 17,100 | 17,100 | 17,050 | 135,700 (9) |
 
 Batches of 50 that ran out of their 15 minutes on the crowded host are not counted. Two did, both of `--analysts`, and passed when they were given cores.
 
@@ -36,6 +36,7 @@ The first two are the last hunt's, and the last is one of CI's.
 | 2714016160, analysts | After a recovery, status counted an unacknowledged record as saved, and then missed it for good. | An epoch that was sealed after all those in doubt counts only to its end. | `DoNotCountAsSavedBecauseAnEarlierEpochIsInDoubt` |
 | 2713017524, shifts | A stop was confirmed while the run went on. A disk had just brought an older resumption, from a clock two hours ahead. | An order that is overruled like that before its answer is carried out again. | `AStopThatIsOverruledBeforeItIsConfirmedIsCarriedOutAgain` |
 | 2710020957, plain | One of four machines had a slow disk for good. Two sound ones were out for a moment, so an output went on with that disk and one other. A successor was named at 6.6 s and never took over, the slow machine was never set aside, and the run had not ended after two minutes. | **None.** It came last, and is traced no further. | |
+| 2710022863, plain | A fault erased every copy of some input, while one of its machines was away and another was then lost. A read of those rounds waited for good, and did not say that they were lost. | **None; it is not traced further.** | none |
 | 424, operators | etcd was restored between two of a reader's reads, and it gave up on records that were sound. | It takes three such reads in a row. | `TakeNoRestoreBetweenTwoOfTheirReadsForDamage` |
 
 Each remedy's test was seen to fail without it. The two for the judges state behaviour that was right already; there the seeds showed the change, with the same traces.
