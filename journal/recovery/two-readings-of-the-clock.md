@@ -65,4 +65,4 @@ Moving the head cannot help a sender that is itself starved. An antenna outside 
 - None of this has run on more than 150 machines.
 - On one idle host, at 20,000 rounds/s behind shallow links, a machine that stutters left the run 2.5 s behind for two victims of three. At 8,000 it was set aside in 0.17 s, so we suspect a want of room to catch up.
 - On that host, 900 processes flat out once stood for 60 s. Its cores waited for other tenants for about 60 s each in those minutes, which may be the cause. Three runs on a starved host did not stand.
-  A comparison of these two with the earlier commit was cut off by too short a time limit, for both commits.
+  A comparison of these two with the earlier commit was cut off by too short a time limit, for both commits. On further hosts each then held, once.

@@ -43,8 +43,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Ring in(*region, {1024, 2048, kBound, 8, kRelayBell, kFirstNodeBell});
   Ring out(*region, {1536, 3072, kBound, 8, kFirstNodeBell, kRelayBell});
   Trunk trunk(world.add_computer("m0").spawn("relay"), region);
-  trunk.add({0, 1, in.place()});
-  trunk.add({1, 1, out.place()});
+  trunk.add({0, {1}, in.place()});
+  trunk.add({1, {1}, out.place()});
   auto connection = std::make_unique<DeafPeer>();
   const Connection& peer = *connection;
   trunk.attach(std::move(connection));
