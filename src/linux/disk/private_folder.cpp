@@ -89,6 +89,12 @@ bool is_for_all_users(const fs::path& folder) {
          (status.st_mode & (S_IWGRP | S_IWOTH)) != 0;
 }
 
+bool have_one_owner(const fs::path& one, const fs::path& other) {
+  FileStatus first{};
+  FileStatus second{};
+  return lstat(one.c_str(), &first) == 0 && lstat(other.c_str(), &second) == 0 && first.st_uid == second.st_uid;
+}
+
 void check_may_use(const fs::path& folder) {
   FileStatus status{};
   if (geteuid() == 0 || stat(folder.c_str(), &status) < 0) return;

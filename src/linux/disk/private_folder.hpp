@@ -12,6 +12,9 @@ void make_private(const std::filesystem::path& folder);
 // Like /tmp, or a group's, where others can leave a file.
 bool is_for_all_users(const std::filesystem::path& folder);
 
+// Both exist, and belong to the same user. Links are not followed.
+bool have_one_owner(const std::filesystem::path& one, const std::filesystem::path& other);
+
 // For those who only use it. Throws BadInput if it is another user's, unless this is root.
 void check_may_use(const std::filesystem::path& folder);
 

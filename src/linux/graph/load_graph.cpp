@@ -22,18 +22,28 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Whether `entry` is part of an archive that is the folder which it lies in. Where others can leave files beside it,
+// but cannot touch it, only those of its own owner say anything about it.
+bool is_in_archive(const fs::path& entry) {
+  const fs::path folder = entry.parent_path();
+  const bool is_shared = is_for_all_users(folder);
+  const auto has = [&](const std::string& name) {
+    std::error_code ignored;
+    return is_shared ? have_one_owner(entry, folder / name) : exists(folder / name, ignored);
+  };
+  if (is_shared && !has(archive::kManifestPath)) return false;
+  return has(archive::hashes_path(archive::kManifestPath)) ||
+         (has(archive::kSignaturePath) && has(archive::kSignerPath));
+}
+
 // The archive that the graph lies in, however deep. Links may lead into one or out of one, so each way counts.
 std::optional<fs::path> archive_around(const fs::path& graph) {
   std::error_code ignored;
   const fs::path typed = absolute(graph, ignored);
-  for (fs::path folder : {typed.lexically_normal().parent_path(), weakly_canonical(typed.parent_path(), ignored),
-                          weakly_canonical(typed, ignored).parent_path()}) {
-    for (;; folder = folder.parent_path()) {
-      const auto has = [&](const std::string& name) { return exists(folder / name, ignored); };
-      const bool is_marked = has(archive::hashes_path(archive::kManifestPath)) ||
-                             (has(archive::kSignaturePath) && has(archive::kSignerPath));
-      if (is_marked && !is_for_all_users(folder)) return folder;
-      if (!folder.has_relative_path()) break;
+  for (fs::path entry : {typed.lexically_normal(), weakly_canonical(typed.parent_path(), ignored) / typed.filename(),
+                         weakly_canonical(typed, ignored)}) {
+    for (; entry.has_relative_path(); entry = entry.parent_path()) {
+      if (is_in_archive(entry)) return entry.parent_path();
     }
   }
   return std::nullopt;
