@@ -3,15 +3,14 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/single_threaded.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
-#include <filesystem>
 
 #include "core/codec.hpp"
 #include "graph/stage_state.hpp"
 #include "linux/graph/stage_code.hpp"
+#include "linux/host/frozen_copy.hpp"
 #include "linux/host/mapped_control_block.hpp"
 #include "linux/host/mapped_region.hpp"
 #include "linux/host/node_channel.hpp"
@@ -36,11 +35,6 @@ Packet expect_packet(Packet::Kind kind) {
   if (!packet) _exit(0);  // The agent has gone.
   TL_ASSERT(packet->header.kind == kind);
   return std::move(*packet);
-}
-
-bool has_threads() {
-  std::error_code error;
-  return std::distance(std::filesystem::directory_iterator("/proc/self/task", error), {}) != 1;
 }
 
 // The sum is of the copy. Of the stage's own memory, which a thread may be changing, it might not fit what is sent.
@@ -70,25 +64,22 @@ void send_snapshot(const std::string& node, Round cut, Node::HeldFrames frames, 
   if (!(memory ? send_packet_by_fd(kChannelFd, header, memory.get()) : send_packet(kChannelFd, header, copy))) _exit(1);
 }
 
-// A large state is saved by a copy of this process, while the original goes on with its rounds. A copy has none of the
-// stage's other threads, only their held locks and half-done work, so a stage with threads waits while it is saved.
-void checkpoint(const std::string& node, Round cut, Node::HeldFrames frames, Stage& stage) {
+void checkpoint(const std::string& node, ControlBlock* control, Round cut, Node::HeldFrames frames, Stage& stage) {
   const Time began = monotonic_now();
   std::size_t state_bytes = 0;
   save_state(stage, [&](ByteView bytes) { state_bytes += bytes.size(); });
   std::size_t frame_bytes = 0;
   for (const ByteView run : frames) frame_bytes += run.size();
-  const bool forks = state_bytes > kForkAboveBytes && !has_threads();
+  const bool forks = state_bytes > kForkAboveBytes && can_freeze_stage();
   // Rings are shared memory, which would go on changing under the copy.
   std::vector<std::byte> own_frames;
   for (const ByteView run : forks ? frames : Node::HeldFrames{})
     own_frames.insert(own_frames.end(), run.begin(), run.end());
   const ByteView own_view(own_frames);
   if (forks) frames = {&own_view, 1};
-  const pid_t child = forks ? fork() : -1;
-  if (child > 0) return;
-  if (child == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const Side side = forks ? make_frozen_copy(*control, cut) : Side::no_copy;
+  if (side == Side::original) return;
+  if (side == Side::copy) {
     unpin(0);
     // The agent does not see a copy that sticks, and no checkpoint would ever be complete again.
     std::signal(SIGALRM, SIG_DFL);
@@ -96,22 +87,7 @@ void checkpoint(const std::string& node, Round cut, Node::HeldFrames frames, Sta
           (frame_bytes + state_bytes) / kSlowestSavedBytesPerS);
   }
   send_snapshot(node, cut, frames, stage, frame_bytes + state_bytes);
-  if (child == 0) _exit(0);
-}
-
-// If the copy dies, its snapshot never comes. Dying too gets the cut taken again. One that has been stopped would
-// not even feel its alarm, so it is woken.
-void reap_copies(int /*signal*/) {
-  const int error = errno;
-  int status = 0;
-  for (pid_t copy = 0; (copy = waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;) {
-    if (WIFSTOPPED(status)) {
-      kill(copy, SIGCONT);
-    } else if (status != 0) {
-      raise(SIGKILL);
-    }
-  }
-  errno = error;
+  if (side == Side::copy) _exit(0);
 }
 
 void run_generation(Node& node, MappedRegion& region) {
@@ -130,7 +106,6 @@ void run_generation(Node& node, MappedRegion& region) {
   prctl(PR_SET_NAME, setup.spec.name.c_str());
   prctl(PR_SET_TIMERSLACK, 10'000);
   if (setup.yields) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kYieldingNiceness);
-  std::signal(SIGCHLD, reap_copies);
 
   MappedControlBlock control{Fd(kControlBlockFd)};
   control.at<ControlBlock>(0).busy = Busy::making;  // To load a plugin is to run it.
@@ -139,7 +114,7 @@ void run_generation(Node& node, MappedRegion& region) {
                               : stages_of(std::exchange(setup.built_in, {}), std::exchange(setup.plugins, {}));
   const StageType* type = catalog.find(setup.spec.stage);
   if (type == nullptr) throw Failure("this machine's tidelock has no stage '" + setup.spec.stage + "'");
-  const Node::Checkpointer checkpointer = std::bind_front(checkpoint, setup.spec.name);
+  const Node::Checkpointer checkpointer = std::bind_front(checkpoint, setup.spec.name, &control.at<ControlBlock>(0));
   Node node(std::move(setup), *type, control, checkpointer);
   node.prepare();
   for (;;) {

@@ -1,0 +1,100 @@
+#include "linux/host/frozen_copy.hpp"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "linux/host/node_channel.hpp"
+
+namespace tidelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Copy {
+  pid_t pid = 0;  // 0 once it has ended.
+  Round cut = 0;
+  ControlBlock* control = nullptr;
+};
+std::vector<Copy> copies;  // Resized only while there is one thread, and SIGCHLD is blocked.
+
+bool has(const std::string& text, const char* part) { return text.find(part) != std::string::npos; }
+bool is_runtimes(const std::string& name) { return has(name, "/memfd:tidelock-"); }
+
+bool has_one_thread() {
+  std::error_code error;
+  return std::distance(fs::directory_iterator("/proc/self/task", error), {}) == 1;
+}
+
+bool has_no_descriptors() {
+  std::error_code error;
+  const auto is_other = [&](const fs::path& path) {
+    return std::stoi(path.filename()) > kRelayBellFd && !is_runtimes(read_symlink(path, error));
+  };
+  return std::ranges::count_if(fs::directory_iterator("/proc/self/fd", error), is_other) == 1;  // The listing's own.
+}
+
+bool all_mappings_are_copied() {
+  std::ifstream lines("/proc/self/smaps");
+  std::string mapping;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(' ') < line.find(':')) mapping = line;
+    if (!line.starts_with("VmFlags:") || is_runtimes(mapping)) continue;
+    if (has(line, " sh") || has(line, " dc") || has(line, " wf")) return false;  // Shared, left out, or wiped.
+  }
+  return !mapping.empty();
+}
+
+// To list the mappings' flags the kernel counts their pages, so they are read only when the mappings have changed.
+bool has_only_private_memory() {
+  static std::string judged;
+  static bool verdict = false;
+  std::string mappings;
+  std::getline(std::ifstream("/proc/self/maps"), mappings, '\0');
+  if (std::exchange(judged, mappings) != mappings) verdict = all_mappings_are_copied();
+  return verdict;
+}
+
+// A copy that has been stopped would not even feel its alarm, so it is woken. The stage's own children are left to it.
+void reap_copies(int /*signal*/) {
+  const int error = errno;
+  for (Copy& copy : copies) {
+    int status = 0;
+    if (copy.pid == 0 || waitpid(copy.pid, &status, WNOHANG | WUNTRACED) == 0) continue;
+    if (WIFSTOPPED(status)) {
+      kill(copy.pid, SIGCONT);
+    } else if (status == 0) {
+      copy.pid = 0;
+    } else {
+      copy.control->round = copy.cut;
+      if (WIFSIGNALED(status) && WTERMSIG(status) != SIGALRM) raise(WTERMSIG(status));
+      raise(SIGKILL);
+    }
+  }
+  errno = error;
+}
+
+}  // namespace
+
+bool can_freeze_stage() { return has_one_thread() && has_no_descriptors() && has_only_private_memory(); }
+
+Side make_frozen_copy(ControlBlock& control, Round cut) {
+  sigset_t blocked;
+  sigset_t before;
+  sigemptyset(&blocked);
+  sigaddset(&blocked, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &blocked, &before);
+  std::signal(SIGCHLD, reap_copies);
+  const pid_t pid = fork();
+  std::erase_if(copies, [&](const Copy& copy) { return pid == 0 || copy.pid == 0; });
+  if (pid > 0) copies.push_back({pid, cut, &control});
+  if (pid == 0) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  sigprocmask(SIG_SETMASK, &before, nullptr);
+  if (pid < 0) return Side::no_copy;
+  return pid == 0 ? Side::copy : Side::original;
+}
+
+}  // namespace tidelock
