@@ -11,7 +11,7 @@ and every delay of the night was wrong. Meanwhile the files that observatories r
 
 We chose the third. A header, or CASA's `coordsys`, says the frame. The numbers settle it in one case only: all are within 20 km of the Earth's radius, which no local layout is.
 A file that says nothing is still east, north and up, unless that would make a huddle far from the site, or stand the array on a slope of over 1 in 4.
-Such a test can only cost a refusal, so it may be crude. What it misses is an unlabelled file of ITRF offsets whose Z hardly varies.
+Such a test can only cost a refusal, so it may be crude. It missed [an unlabelled file of ITRF offsets whose Z hardly varies](../bugs/1245-itrf-offsets-pass-for-local.md).
 
 **A wrong guess.** We meant to read a header of `x`, `y` and `z` as east, north and up. pyuvdata's `name,number,x,y,z` is offsets from the telescope on the ITRF's axes, while CASA's `LOC` has local `x y z`.
 So those titles alone are refused. pyuvdata's five columns are taken as it means them, and the result must then lie level at `--site`, which also catches a wrong site.

@@ -35,6 +35,7 @@ const std::vector<Column> kNames = {{{"name", "names", "antennaname", "antname"}
 constexpr std::array kSummaries = {"total", "totals", "grandtotal", "sum", "mean", "average"};
 constexpr const char* kRemedy =
     "say what they are, with --layout-frame enu, itrf-offsets, or wgs84 for degrees of latitude and longitude";
+constexpr double kLargestDishM = 600;
 const Column kDiameter = {{"diameter", "diam", "dishdiam", "dishdiameter"}, kMetres};
 
 // CASA's files have comments such as "# coordsys=LOC (local tangent plane)".
@@ -49,6 +50,12 @@ Settings settings_in(const std::string& text, const std::string& path) {
   return settings;
 }
 
+bool is_number(const std::string& cell) {
+  double number = 0;
+  const char* end = cell.data() + cell.size();
+  return begins_as_number(cell) && std::from_chars(&cell[cell.starts_with('+') ? 1 : 0], end, number).ptr == end;
+}
+
 double metres_in(const std::string& cell) {
   const auto metres = number_in<double>(cell);
   insist(std::abs(metres) <= 2e7, fmt::format("'{}' is no distance on the Earth, in metres", cell));
@@ -58,7 +65,10 @@ double metres_in(const std::string& cell) {
 class LayoutReader {
  public:
   LayoutReader(const Settings& settings, std::optional<Site> site, std::optional<LayoutFrame> frame)
-      : is_casas_(settings.contains("coordsys")), frame_(frame), file_{.site = site} {
+      : is_casas_(settings.contains("coordsys")),
+        is_frame_given_(frame.has_value()),
+        frame_(frame),
+        file_{.site = site} {
     if (!is_casas_) return;
     if (settings.contains("observatory")) file_.telescope = settings.at("observatory");
     const std::string system = title_of(settings.at("coordsys"));
@@ -84,9 +94,11 @@ class LayoutReader {
   LayoutFile finish() && {
     insist(!places_.empty(), "it has no antennas; write a line for each: a name, then metres east, north and up");
     insist(file_.dishes_m.empty() || file_.dishes_m.size() == places_.size(), "give every antenna a diameter, or none");
+    if (!is_casas_) check_columns();
     const bool is_certain = frame_ || are_in_itrf(places_);
     file_.site = make_local(places_, frame_ ? *frame_ : likely_frame(), file_.site);
     if (!is_certain) check_ground();
+    if (frame_ == LayoutFrame::enu && !is_frame_given_) check_origin();
     for (std::size_t at = 0; at < places_.size(); ++at) file_.antennas[at].position = places_[at];
     return std::move(file_);
   }
@@ -97,18 +109,50 @@ class LayoutReader {
     frame_ = frame;
   }
 
-  // Ours are NAME A B C, and CASA's X Y Z DIAMETER [PAD ...]. Either may end with words such as station=Ef.
-  void give_titles(Row& row) const {
+  // They may be only the three axes. Or else the names' column may be called anything.
+  static std::vector<std::string> titles_behind_hash(const Row& row, std::size_t cells) {
+    for (const Axes& axes : kAxes) {
+      std::vector<std::string> titles = row.titles_in_remarks(axes.columns, row.cells.size() + axes.columns.size());
+      if (titles.empty()) continue;
+      const auto place_of = [&](const Column& column) {
+        return std::ranges::find_if(titles, std::bind_front(goes_by, column)) - titles.begin();
+      };
+      if (titles.size() == axes.columns.size()) return titles;
+      if (titles.size() != cells && titles.size() != row.cells.size()) {
+        insist(axes.frame == LayoutFrame::wgs84 || std::ranges::is_sorted(axes.columns, {}, place_of),
+               "a comment above gives the axes in another order; make it a header, with one title for each column");
+        continue;
+      }
+      const auto is_absent = [&](const Column& column) { return place_of(column) == std::ssize(titles); };
+      if (std::ranges::all_of(kNames, is_absent) && place_of(kDiameter) != 0 &&
+          std::ranges::count(axes.columns, 0, place_of) == 0)
+        titles[0] = "name";
+      return titles;
+    }
+    return {};
+  }
+
+  // Ours are NAME A B C, and CASA's X Y Z DIAMETER [PAD ...].
+  std::vector<std::string> usual_titles(Words cells, const std::vector<std::string>& axes) {
+    const bool has_four_numbers = cells.size() >= 4 && std::ranges::all_of(cells.first(4), is_number);
+    const bool ends_with_name = cells.size() > 4 && has_four_numbers && !begins_as_number(cells[4]);
+    insist(cells.size() == 4 || (cells.size() > 4 && (is_casas_ || ends_with_name)),
+           is_casas_ ? "write X, Y, Z, a diameter and a name"
+                     : "write a name, then metres east, north and up; or name the columns in a header");
+    if (has_four_numbers) std::ranges::transform(cells.first(4), numbers_.emplace_back().begin(), number_in<double>);
+    begins_with_name_ = !is_casas_ && !ends_with_name;
+    if (begins_with_name_) return {"name", axes[0], axes[1], axes[2]};
+    return {axes[0], axes[1], axes[2], "diameter", "name"};
+  }
+
+  // A line may end with words such as station=Ef.
+  void give_titles(Row& row) {
     const auto has_title = [](const std::string& cell) { return cell.find('=') != std::string::npos; };
     const auto titled = std::ranges::find_if(row.cells, has_title);
     const Words plain(row.cells.begin(), titled);
-    const bool ends_with_name =
-        plain.size() > 4 && std::ranges::all_of(plain.first(4), begins_as_number) && !begins_as_number(plain[4]);
-    insist(plain.size() == 4 || (plain.size() > 4 && (is_casas_ || ends_with_name)),
-           is_casas_ ? "write X, Y, Z, a diameter and a name"
-                     : "write a name, then metres east, north and up; or name the columns in a header");
-    row.titles = {"name", "x", "y", "z"};
-    if (is_casas_ || ends_with_name) row.titles = {"x", "y", "z", "diameter", "name"};
+    if (!is_casas_) row.titles = titles_behind_hash(row, plain.size());
+    if (row.titles.empty()) row.titles = usual_titles(plain, {"x", "y", "z"});
+    if (row.titles.size() == 3 && plain.size() != 3) row.titles = usual_titles(plain, row.titles);
     row.titles.resize(plain.size());
     for (std::string& cell : std::span(titled, row.cells.end())) {
       insist(has_title(cell), fmt::format("write '{}' as TITLE=VALUE", cell));
@@ -160,10 +204,46 @@ class LayoutReader {
     insist(doubt.empty(),
            fmt::format("if its numbers were {}, {}; {}",
                        is_pyuvdatas_ ? "ITRF offsets from --site" : "metres east, north and up", doubt, kRemedy));
+    insist(is_pyuvdatas_ || !file_.site || !could_be_itrf_offsets(places_, *file_.site),
+           fmt::format("its numbers lie as level on the ITRF's axes as they do east, north and up; {}", kRemedy));
+  }
+
+  // East and north are a map grid's titles too.
+  void check_origin() const {
+    const std::string doubt = doubt_about_origin(places_);
+    insist(doubt.empty(), fmt::format("if east and north were metres from --site, {}; convert a map grid, such as UTM, "
+                                      "to latitude and longitude, or if that is so, give --layout-frame enu",
+                                      doubt));
+  }
+
+  // The first of four numbers is an antenna's number, or its X, before Y, Z and a diameter. The other reading must be
+  // impossible.
+  void check_columns() const {
+    if (numbers_.size() != places_.size()) return;
+    std::vector<Vector> first_three;
+    bool counts_up = numbers_.size() > 1;
+    bool are_counts = true;
+    bool are_diameters = true;
+    for (const auto& [first, second, third, fourth] : numbers_) {
+      counts_up = counts_up && (first_three.empty() || first == first_three.back()[0] + 1);
+      are_counts = are_counts && first >= 0 && first == std::floor(first);
+      are_diameters = are_diameters && fourth > 0 && fourth <= kLargestDishM;
+      first_three.push_back({first, second, third});
+    }
+    counts_up = counts_up && !are_in_itrf(first_three);
+    const bool are_places = are_diameters && (are_in_itrf(first_three) || doubt_about_local(first_three).empty());
+    const bool are_names = are_counts && (counts_up || !are_places);
+    const bool is_clear = begins_with_name_ ? are_names : !are_counts || (are_diameters && !counts_up);
+    insist(is_clear,
+           "its first column could be the antennas' numbers or their places; name the columns in a header, "
+           "such as `east north up diameter` or `name east north up`");
   }
 
   const bool is_casas_;
+  const bool is_frame_given_;
   bool has_header_ = false;
+  std::vector<std::array<double, 4>> numbers_;  // Of the lines that begin with four, under no header.
+  bool begins_with_name_ = false;
   bool is_pyuvdatas_ = false;
   std::optional<LayoutFrame> frame_;
   std::vector<Vector> places_;

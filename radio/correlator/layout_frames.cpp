@@ -9,6 +9,7 @@ namespace tidelock::radio {
 namespace {
 
 constexpr double kEarthRadius = 6.371e6;
+constexpr double kNearM = 100e3;
 
 double length(const Vector& vector) { return std::sqrt(dot(vector, vector)); }
 Vector less(const Vector& a, const Vector& b) { return {a[0] - b[0], a[1] - b[1], a[2] - b[2]}; }
@@ -30,6 +31,14 @@ Vector extent(std::span<const Vector> places) {
   return {along(0), along(1), along(2)};
 }
 
+double width_of(std::span<const Vector> places) { return std::hypot(extent(places)[0], extent(places)[1]); }
+
+// Above the plane that touches the Earth, or above the Earth.
+double rise_of(std::span<const Vector> places) {
+  const auto above_sphere = [](const Vector& at) { return length({at[0], at[1], at[2] + kEarthRadius}); };
+  return std::min(extent(places)[2], spread(places, above_sphere));
+}
+
 // The mean of a wide array is deep underground, so the height is the antennas' own.
 Site site_amid(std::span<const Vector> places) {
   const auto count = static_cast<double>(places.size());
@@ -45,7 +54,6 @@ Site site_amid(std::span<const Vector> places) {
 
 // Every antenna is held back by the longest delay from the site, and a wrong sign would also mislead about the horizon.
 void check_nearness(std::span<const Vector> places, const Site& site) {
-  constexpr double kNearM = 100e3;
   const Vector origin = observer_at(site).site();
   const double away = least(places, [&](const Vector& at) { return length(less(at, origin)); });
   const Site own = site_amid(places);
@@ -68,19 +76,27 @@ bool are_in_itrf(std::span<const Vector> places) {
   return std::ranges::all_of(places, [](const Vector& at) { return std::abs(length(at) - kEarthRadius) < 20e3; });
 }
 
-std::string doubt_about_local(std::span<const Vector> places) {
-  const auto [east, north, up] = extent(places);
-  const double width = std::hypot(east, north);
-  if (width == 0) return "";
-  // Degrees make a huddle beside the site. A map grid, or the ITRF in kilometres, makes an array far from it.
+// A map grid, or the ITRF in kilometres, makes an array far from the site. Degrees make a huddle beside it.
+std::string doubt_about_origin(std::span<const Vector> places, double most_widths) {
+  const double width = width_of(places);
   const double away = least(places, [](const Vector& at) { return std::hypot(at[0], at[1]); });
-  if (away > (width < 10 ? 3 : 100) * width)
-    return fmt::format("the antennas would be within {:.3g} m of each other, and {:.0f} m from the site", width, away);
-  // The ITRF's axes stand the array on a steep slope, and so do heights among degrees.
-  const auto above_sphere = [](const Vector& at) { return length({at[0], at[1], at[2] + kEarthRadius}); };
-  const double rise = std::min(up, spread(places, above_sphere));
-  if (rise > 5 + width / 4) return fmt::format("the ground would rise by {:.0f} m in {:.0f} m", rise, width);
-  return "";
+  if (away <= kNearM + width && (width == 0 || away <= most_widths * width)) return "";
+  return fmt::format("the antennas would be within {:.3g} m of each other, and {:.0f} m from the site", width, away);
+}
+
+std::string doubt_about_local(std::span<const Vector> places) {
+  const double width = width_of(places);
+  if (std::string doubt = doubt_about_origin(places, width < 10 ? 3 : kMostWidthsAway); !doubt.empty()) return doubt;
+  // The ITRF's axes stand most arrays on a steep slope, and so do heights among degrees.
+  const double rise = rise_of(places);
+  if (width == 0 || rise <= 5 + width / 4) return "";
+  return fmt::format("the ground would rise by {:.0f} m in {:.0f} m", rise, width);
+}
+
+bool could_be_itrf_offsets(std::span<const Vector> places, const Site& site) {
+  std::vector<Vector> turned(places.begin(), places.end());
+  make_local(turned, LayoutFrame::itrf_offsets, site);
+  return rise_of(turned) < rise_of(places) + width_of(places) / 20;
 }
 
 std::optional<Site> make_local(std::span<Vector> places, LayoutFrame frame, std::optional<Site> site) {

@@ -25,6 +25,11 @@ bool are_in_itrf(std::span<const Vector> places);  // All are as far from the or
 
 // Why numbers that nothing has declared can hardly be metres east, north and up; or else nothing.
 std::string doubt_about_local(std::span<const Vector> places);
+// Why numbers that are declared to be east and north can hardly be counted from the site; or else nothing.
+inline constexpr double kMostWidthsAway = 100;
+std::string doubt_about_origin(std::span<const Vector> places, double most_widths = kMostWidthsAway);
+// They would lie about as level that way, as a row from east to west does.
+bool could_be_itrf_offsets(std::span<const Vector> places, const Site& site);
 
 // Rewrites them from `frame` to `enu`. Returns the site: that which is given, or else for a frame that is fixed to the
 // Earth one amid the antennas. Throws BadInput.

@@ -28,6 +28,20 @@ std::vector<std::string> with_whole_angles(Words words) {
 
 bool fits_a_field(char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::strchr("+-_.", c); }
 
+// A lone number is read as degrees, and a right ascension with colons as hours. A title must not say otherwise.
+void check_units(const Row& row, const Column& ra, const Column& dec) {
+  for (std::size_t at = 0; at < row.titles.size(); ++at) {
+    const std::string& title = row.titles[at];
+    const std::string& cell = row.cells[at];
+    if (!begins_as_number(cell) || (!goes_by(ra, title) && !goes_by(dec, title))) continue;
+    const bool is_lone = cell.find_first_not_of("+-.0123456789") == std::string::npos;
+    const bool has_parts = !is_lone && cell.find_first_not_of("+-.0123456789: ") == std::string::npos;
+    insist(
+        title.ends_with("ms") ? !is_lone : !(has_parts && goes_by(ra, title) && title.find("deg") != std::string::npos),
+        fmt::format("'{}' would not be read in its column's unit; write it as 19h39m25.03s or 294d51m15s", cell));
+  }
+}
+
 }  // namespace
 
 Round ScanClock::round_at(const std::string& time) const {
@@ -77,6 +91,7 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
   for_each_row(text, path, ShortRows::allowed, [&](const Row& row) {
     const std::vector<std::string> words = row.in_order(columns, 4);
     insist(!words.empty(), fmt::format("write a scan as {}", kScanForms));
+    check_units(row, columns[2], columns[3]);
     const Scan scan = parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
     insist(scans.empty() || scans.back().from < scan.from, "begin each scan at least an integration after the last");
     scans.push_back(scan);

@@ -43,13 +43,32 @@ Cells without_empty_end(Cells cells) {
   return cells;
 }
 
+// "east(km)" and "east_km" name the column east, though it does not go by them.
+bool names(const Column& column, const std::string& cell) {
+  return goes_by(column, title_of(cell)) || goes_by(column, title_of(cell.substr(0, cell.find_first_of("([_/"))));
+}
+
+}  // namespace
+
 bool goes_by(const Column& column, const std::string& title) {
   return std::ranges::any_of(column.titles, [&](const std::string& own) {
     return title == own || (title.starts_with(own) && std::ranges::count(column.units, title.substr(own.size())) > 0);
   });
 }
 
-}  // namespace
+Cells Row::titles_in_remarks(std::span<const Column> columns, std::size_t most) const {
+  Cells found;
+  for (const Cells& remark : remarks) {
+    const auto is_named = [&](const Column& column) {
+      return std::ranges::any_of(remark, std::bind_front(names, column));
+    };
+    if (remark.size() <= most && std::ranges::none_of(remark, begins_as_number) &&
+        std::ranges::all_of(columns, is_named))
+      found = remark;
+  }
+  std::ranges::transform(found, found.begin(), title_of);
+  return found;
+}
 
 std::optional<std::string> Row::find(const Column& column) const {
   std::optional<std::string> cell;
@@ -62,7 +81,16 @@ std::optional<std::string> Row::find(const Column& column) const {
 }
 
 Cells Row::in_order(std::span<const Column> columns, std::size_t needed) const {
-  if (titles.empty()) return cells;
+  if (titles.empty()) {
+    Row titled = {titles_in_remarks(columns.first(needed), std::max(columns.size(), cells.size())), cells};
+    if (titled.titles.empty()) return cells;
+    for (const Column& column : columns.subspan(std::min(titled.titles.size(), columns.size()))) {
+      if (titled.titles.size() < cells.size()) titled.titles.push_back(column.titles[0]);
+    }
+    insist(cells.size() <= titled.titles.size(), "this line has more values than the header has columns");
+    titled.cells.resize(titled.titles.size());
+    return titled.in_order(columns, needed);
+  }
   // pandas numbers its rows in a column with no title.
   const Column for_people = {{"", "comment", "comments", "description", "note", "notes", "remark", "remarks"}};
   Cells known;
@@ -97,11 +125,18 @@ bool begins_as_number(const std::string& cell) {
 void for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
                   const std::function<void(const Row&)>& take) {
   constexpr std::size_t kFewestColumns = 3;
+  constexpr std::size_t kMostRemarks = 16;
   Row row;
   std::optional<char> divider;
   bool has_rows = false;
   for_each_raw_line(text, path, [&](const std::string& line) {
     const std::string content = boost::trim_copy(line.substr(0, line.find('#')));
+    if (!has_rows && content.empty() && line.find('#') != std::string::npos) {
+      const std::string remark =
+          boost::trim_copy_if(line, [](char each) { return each == '#' || each == ' ' || each == '\t'; });
+      if (row.remarks.size() == kMostRemarks) row.remarks.erase(row.remarks.begin());
+      row.remarks.push_back(without_empty_end(cells_of(remark, divider_of(remark))));
+    }
     if (!divider || row.titles.size() < kFewestColumns) divider = divider_of(content);  // Or else the header's holds.
     row.cells = without_empty_end(cells_of(content, divider));
     if (row.cells.empty()) return;

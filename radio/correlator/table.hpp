@@ -12,13 +12,18 @@ struct Column {
   std::vector<std::string> titles;
   std::vector<std::string> units = {};
 };
+bool goes_by(const Column& column, const std::string& title);
 inline const std::vector<std::string> kMetres = {"m", "metres", "meters"};
 inline const std::vector<std::string> kDegrees = {"deg", "degrees", "dms"};
 
 struct Row {
   std::vector<std::string> titles;  // As title_of() gives them, one for each cell; or none, if the file has no header.
   std::vector<std::string> cells;
+  std::vector<std::vector<std::string>> remarks = {};  // The cells of each comment before the first row.
 
+  // numpy and many people put a # before the header. These are the titles of the last remark that names all of
+  // `columns`, in whatever units, and is too short to be a sentence about them; or none.
+  std::vector<std::string> titles_in_remarks(std::span<const Column> columns, std::size_t most) const;
   std::optional<std::string> find(const Column& column) const;
   // The cells as a file with no header would have them, less any empty ones at the end. Throws BadInput if the header
   // lacks one of the first `needed` columns, or has any other.

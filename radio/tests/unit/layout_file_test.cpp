@@ -85,6 +85,67 @@ TEST(LayoutFile, WhatCouldBeMisreadIsRefusedByName) {
               ThrowsMessage<BadInput>(HasSubstr("km from --site")));
 }
 
+TEST(LayoutFile, AHeaderBehindAHashNamesTheColumns) {
+  for (const char* text : {
+           "# name north east up\na 0 0 0\nb -20 100.5 1\n",
+           "# Surveyed in May\n## label N (m) E (m) U (m)\n# ----\na 0 0 0\nb -20 100.5 1\n",
+           "# north east up\na 0 0 0\nb -20 100.5 1\n",
+           "#up,east,north,name\n0,0,0,a\n1,100.5,-20,b\n",
+           "# name x y z\na 0 0 0\nb 100.5 -20 1\n",
+           "# They stand north and east of the hut, up the hill\na 0 0 0\nb 100.5 -20 1\n",
+       }) {
+    const Layout layout = parse_layout(text, "f").antennas;
+    EXPECT_EQ(layout.at(1).name, "b") << text;
+    EXPECT_EQ(layout.at(1).position, (Vector{100.5, -20, 1})) << text;
+  }
+  EXPECT_THAT([] { parse_layout("# name east(km) north(km) up(km)\na 0 0 0\nb 1 2 0\n", "f"); },
+              ThrowsMessage<BadInput>(HasSubstr("in metres")));
+}
+
+TEST(LayoutFile, AFirstColumnOfNumbersIsReadOnlyIfItCanMeanOneThing) {
+  for (const char* text : {
+           "12.5 -30.25 0.4 13.5\n110.5 45.5 0.9 13.5\n",
+           "0 0 0 12\n100 20 1 12\n40 -70 0 25\n",
+           "5109224 2006790 -3239100 13\n5109237 2006805 -3239069 13\n",
+           "1 0 0 2 new\n2 100 20 3 old\n",
+           "11 0 0 0 new\n21 100 2 0 old\n",
+       }) {
+    EXPECT_THAT([&] { parse_layout(text, "f"); }, ThrowsMessage<BadInput>(HasSubstr("its first column"))) << text;
+  }
+  for (const char* text :
+       {"1 0 0 1\n2 100 0 1\n", "7 0 0 0\n2 100 0 1\n", "11 0 90 1\n2 100 0 1\n", "1a 0 0 1\n2 100 0 1\n"}) {
+    const Layout layout = parse_layout(text, "f").antennas;
+    EXPECT_EQ(layout.at(1).name, "2") << text;
+    EXPECT_EQ(layout.at(1).position, (Vector{100, 0, 1})) << text;
+  }
+}
+
+TEST(LayoutFile, AMapGridIsRefusedWhateverItsTitles) {
+  for (const char* text : {
+           "name,east,north,height\na,541000.5,6601000.5,1052.6\nb,541015.1,6601000.5,1052.6\n",
+           "name e n u\na 441000 6601000 1052\nb 561000 6701000 1100\n",
+           "# name east north up\na 541000 6601000 1052\n",
+           "# coordsys=LOC\n541000 6601000 1052 12 a\n541100 6601000 1052 12 b\n",
+       }) {
+    EXPECT_THAT(
+        [&] {
+          parse_layout(text, "f", Site{-30, 21});
+        },
+        ThrowsMessage<BadInput>(HasSubstr("map grid")))
+        << text;
+  }
+}
+
+// At longitude 30, east is (-0.5, 0.866, 0) on the ITRF's axes.
+TEST(LayoutFile, ARowThatIsLevelOnTheItrfsAxesTooNeedsItsFrame) {
+  const Site site = {-30, 30};
+  const std::string row = "a 0 0 0\nb -50 86.6025 0\n";
+  EXPECT_THAT([&] { parse_layout(row, "f", site); }, ThrowsMessage<BadInput>(HasSubstr("the ITRF's axes")));
+  EXPECT_THAT(parse_layout(row, "f", site, LayoutFrame::itrf_offsets).antennas.at(1).position,
+              Pointwise(DoubleNear(1e-3), Vector{100, 0, 0}));
+  EXPECT_EQ(parse_layout("a 0 0 0\nb 100 0 0\n", "f", site).antennas.at(1).position, (Vector{100, 0, 0}));
+}
+
 TEST(LayoutFile, ADeclaredFrameIsBelieved) {
   const std::string text = "a 30 21 0\nb 30.001 21 0\n";
   EXPECT_EQ(parse_layout(text, "f", {}, LayoutFrame::enu).antennas[1].position, (Vector{30.001, 21, 0}));

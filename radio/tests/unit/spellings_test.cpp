@@ -32,6 +32,15 @@ TEST(Spellings, ThatAreNoAngleOrCouldBeTwoAreRefused) {
   EXPECT_THROW(parse_right_ascension("19.39.25.03"), BadInput);
 }
 
+TEST(Spellings, ASchedulesHeaderHoldsBehindAHashAndSoDoItsUnits) {
+  EXPECT_EQ(to_parameter(schedule("# time field dec ra\n+0 a 10 20\n")), to_parameter(schedule("+0 a 20 10\n")));
+  EXPECT_EQ(to_parameter(schedule("time field ra(hms) dec(dms)\n+0 a 1:20:00 10:00:00\n")),
+            to_parameter(schedule("+0 a 20 10\n")));
+  for (const char* text : {"time field ra(hms) dec\n+0 a 19.65 10\n", "time field ra(deg) dec\n+0 a 19:39:25 10\n",
+                           "time field ra dec(dms)\n+0 a 20 -63.4245\n", "# time field ra(h) dec\n+0 a 19.65 10\n"})
+    EXPECT_THROW(schedule(text), BadInput) << text;
+}
+
 TEST(Spellings, OfATimeAgree) {
   for (const char* text : {"2027-01-01 00:00", "2027-01-01T00:00:00.000Z", "2027-01-01 00:00:00 UTC",
                            "2027-01-01T08:00:00+08:00", "2026-12-31T20:30:00-0330", "2027/01/01/00:00:00"})
