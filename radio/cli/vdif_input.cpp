@@ -1,15 +1,21 @@
 #include "radio/cli/vdif_input.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include "linux/os/thread.hpp"
 
 namespace tidelock::cli {
 
 void convert_standard_input(const radio::VdifOptions& options, int output) {
+  constexpr int kPauseMs = 200;
   radio::VdifConverter converter(options, [output](ByteView frames) { write_fully(output, frames); });
   std::vector<std::byte> chunk(256 * kKiB);
   while (!converter.done()) {
+    if (pollfd input = {STDIN_FILENO, POLLIN}; poll(&input, 1, kPauseMs) == 0) {
+      converter.pause();
+      if (converter.done()) break;
+    }
     const ssize_t got = ::read(STDIN_FILENO, chunk.data(), chunk.size());
     if (got == 0) break;
     if (got > 0 || errno != EINTR) converter.push(ByteView(chunk).first(or_fail(got, "read standard input")));

@@ -57,7 +57,11 @@ Buffers Backlog::parts(Round first, Round count) const {
     parts.push_back(stretch->values.slice(next - stretch->position, to - next));
   }
   flag_before(to);
-  return parts;
+  if (std::ranges::all_of(parts, [](const Buffer& part) { return part.size() % 2 == 0; })) return parts;
+  return {Buffer::build(count * round_bytes_, [&](std::span<std::byte> values) {
+    std::ranges::copy(Buffer::join(parts).view(), values.begin());
+    complete_flags(values);
+  })};
 }
 
 RoundSet Backlog::flagged(Rounds rounds) const {

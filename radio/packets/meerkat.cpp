@@ -87,10 +87,7 @@ Buffer MeerkatDepacketiser::narrow(ByteView packed, Tally& tally) const {
                                                    std::size_t i, std::uint32_t code) { rest[i] = levels[code]; });
     if (std::memchr(to.data(), std::to_integer<int>(kFlagByte), to.size()) == nullptr) return;
     tally.saturated += std::ranges::count(to, kFlagByte);
-    // A feed flags its voltages two at a time.
-    for (std::size_t i = 0; i < to.size(); i += 2) {
-      if (to[i] == kFlagByte || to[i + 1] == kFlagByte) to[i] = to[i + 1] = kFlagByte;
-    }
+    complete_flags(to);
   });
 }
 

@@ -65,10 +65,13 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   .bytes_per_s = options_.sample_rate * format.parts};
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();
-  if (clipping_.size() > kMostStreams) clipping_.clear();
-  Clipping& clipping = clipping_[samples.origin];
+  if (streams_.size() > kMostStreams) streams_.clear();
+  Stream& stream = streams_[samples.origin];
+  stream.rate.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
+  if (std::string misfit = stream.rate.misfit(false); !misfit.empty())
+    return tally.leave_out(&Tally::malformed, std::move(misfit));
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
-    if (!decoder_.decode(format, frame.subspan(format.header_bytes), values, clipping))
+    if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, stream.clipping))
       tally.saturated += values.size();
   });
   return samples;

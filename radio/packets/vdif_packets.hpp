@@ -16,11 +16,16 @@ class VdifDepacketiser final : public Depacketiser {
   std::string advice() const override { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
 
  private:
+  struct Stream {
+    Clipping clipping;
+    VdifRateCheck rate;
+  };
+
   ByteView frame_in(ByteView payload);
 
   VdifOptions options_;
   VdifDecoder decoder_;
-  std::map<Origin, Clipping> clipping_;
+  std::map<Origin, Stream> streams_;
   std::string advice_;
   bool has_serials_ = false;  // As of the last packet that showed it.
 };

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "radio/stages/frames.hpp"
 
@@ -53,9 +54,14 @@ void VdifConverter::push(ByteView bytes) {
   if (!done()) framer_.push(bytes);
 }
 
+void VdifConverter::pause() {
+  if (!done()) framer_.pause();
+}
+
 void VdifConverter::finish() {
   if (done()) return;
   framer_.finish();
+  check_rate(true);
   drop_strays_at_the_end();
   while (!held_.empty()) release_first();
   if (!done() && damaged_in_a_row_ >= std::clamp<std::uint64_t>(counts_.frames, 1, kMostDamagedAtTheEnd))
@@ -98,8 +104,34 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
   last_frame_ = header.frame;
   damaged_in_a_row_ = 0;
   std::vector<std::byte> values(header.format.values());
-  if (!decoder_.decode(header.format, frame.subspan(header.format.header_bytes), values, clipping_)) ++counts_.clipped;
-  hold(position_of(header), std::move(values));
+  if (!decoder_.decode(header.format, frame.subspan(header.format.header_bytes), position_of(header), values,
+                       clipping_))
+    ++counts_.clipped;
+  unplaced_.emplace_back(position_of(header), std::move(values));
+  rate_.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
+  check_rate(false);
+}
+
+// A header that could mean half the rate has its frames wait, until their numbers tell, or three seconds' worth have
+// not.
+void VdifConverter::check_rate(bool has_ended) {
+  if (const std::string problem = rate_.misfit(has_ended); !problem.empty()) refuse(problem);
+  if (!has_ended && rate_.could_be_lower() &&
+      unplaced_.size() * unplaced_.back().second.size() < 3 * options_.sample_rate)
+    return;
+  for (auto& [position, values] : unplaced_) hold(position, std::move(values));
+  unplaced_.clear();
+}
+
+void VdifConverter::emit(ByteView values) {
+  if (const std::optional<std::byte> half = std::exchange(half_pair_, {})) {
+    std::array pair = {*half, values[0]};
+    complete_flags(pair);
+    sink_(pair);
+    values = values.subspan(1);
+  }
+  if (values.size() % 2 != 0 && options_.round_bytes % 2 == 0) half_pair_ = values.back();
+  sink_(values.first(values.size() - (half_pair_ ? 1 : 0)));
 }
 
 // Why a well-formed frame cannot go into this feed, if it cannot.
@@ -190,7 +222,7 @@ void VdifConverter::release_first() {
   const Position end = std::min(frame.key() + std::ssize(frame.mapped().values), end_);
   if (end <= next_) return;
   if (frame.mapped().values.front() == kFlagByte) counts_.flagged_bytes += end - next_;
-  sink_(ByteView(frame.mapped().values).subspan(next_ - frame.key(), end - next_));
+  emit(ByteView(frame.mapped().values).subspan(next_ - frame.key(), end - next_));
   next_ = end;
 }
 
@@ -202,7 +234,7 @@ void VdifConverter::flag_up_to(Position position) {
   }();
   for (position = std::min(position, end_); next_ < position;) {
     const Position count = std::min(position - next_, std::ssize(kFlags));
-    sink_(ByteView(kFlags).first(count));
+    emit(ByteView(kFlags).first(count));
     counts_.flagged_bytes += count;
     next_ += count;
   }

@@ -12,6 +12,7 @@
 #include "core/types.hpp"
 #include "radio/vdif/vdif_extension.hpp"
 #include "radio/vdif/vdif_framer.hpp"
+#include "radio/vdif/vdif_rate_check.hpp"
 
 namespace tidelock::radio {
 
@@ -53,8 +54,9 @@ class VdifConverter {
   VdifConverter(const VdifOptions& options, Sink sink);
   VdifConverter(const VdifConverter&) = delete;
 
-  // Both throw BadInput, with a byte offset, if frames go on being damaged or of no use.
+  // These throw BadInput, with a byte offset, if frames go on being damaged or of no use.
   void push(ByteView bytes);
+  void pause();   // Nothing more is coming for now, so a frame that has just ended need not wait for the next.
   void finish();  // Fills up the last round with flags.
 
   bool done() const { return next_ >= end_; }
@@ -72,6 +74,8 @@ class VdifConverter {
   Position position_of(const VdifHeader& header) const {
     return header.position(*options_.start, options_.sample_rate);
   }
+  void check_rate(bool has_ended);
+  void emit(ByteView values);
   void hold(Position position, std::vector<std::byte> values);
   bool follows_on(const VdifHeader& header) const;
   bool is_after_an_outage(const VdifHeader& header, double gap_s) const;
@@ -83,6 +87,9 @@ class VdifConverter {
   VdifOptions options_;
   VdifDecoder decoder_;
   Clipping clipping_;
+  VdifRateCheck rate_;
+  std::vector<std::pair<Position, std::vector<std::byte>>> unplaced_;  // While the rate is in doubt.
+  std::optional<std::byte> half_pair_;                                 // It has not gone to the sink yet.
   Sink sink_;
   VdifFramer framer_;
   std::optional<std::uint32_t> last_frame_;  // Its number, of the last that was taken.

@@ -34,8 +34,10 @@ int level_of(int code, std::uint32_t bits, bool symmetric) {
 }
 
 // To negate every other value conjugates complex samples, and mirrors the band of real ones.
-void turn_over(std::span<std::byte> values) {
-  for (std::size_t i = 0; i + 1 < values.size(); i += 2) {
+void turn_over(Position position, std::span<std::byte> values) {
+  const bool begins_odd = position % 2 != 0;
+  if (begins_odd) values[0] = static_cast<std::byte>(-std::to_integer<int>(values[0]));
+  for (std::size_t i = begins_odd ? 1 : 0; i + 1 < values.size(); i += 2) {
     std::uint16_t pair = 0;
     std::memcpy(&pair, &values[i], sizeof pair);
     pair = (pair & 0xFF) - (pair & 0xFF00);
@@ -106,7 +108,8 @@ bool VdifDecoder::is_overloaded(std::span<const std::byte> values, Clipping& rec
   return are_too_many(outermost, values.size()) || are_too_many(recent.outermost, recent.values);
 }
 
-bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values, Clipping& recent) {
+bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, Position position, std::span<std::byte> values,
+                         Clipping& recent) {
   TL_ASSERT(values.size() == format.values() && payload.size() * 8 == format.samples() * format.step_bits());
   if (format.bits != bits_) tabulate(format.bits);
   switch (format.channels == 1 ? bits_ : 0) {
@@ -124,7 +127,7 @@ bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<s
   }
   if (bits_ == 4 && is_overloaded(values, recent)) return std::ranges::fill(values, kFlagByte), false;
   if (bits_ == 4 && summed_ <= kMostSummed) note_mean(values);
-  if (choice_.lower_sideband == true) turn_over(values);
+  if (choice_.lower_sideband == true) turn_over(position, values);
   return true;
 }
 

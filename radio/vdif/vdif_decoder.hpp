@@ -36,8 +36,9 @@ class VdifDecoder {
 
   // Why a format that has no flaw is not what was chosen, or nothing.
   std::string misfit(const VdifFormat& format) const;
-  // False if the digitiser has clipped so many that all are flagged instead.
-  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values, Clipping& recent);
+  // False if the digitiser has clipped so many that all are flagged instead. `position` is that of the first value.
+  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, Position position, std::span<std::byte> values,
+                            Clipping& recent);
   // What to change, if the samples so far say that `symmetric` is wrong.
   std::string advice() const;
 

@@ -30,6 +30,10 @@ std::uint64_t VdifExtension::sample_rate() const {
   return version() == kNict && format_.parts == 1 ? 0 : stated_rate() * 2 / format_.parts;
 }
 
+std::uint64_t VdifExtension::rate_below(std::uint64_t sample_rate) const {
+  return this->sample_rate() == 0 && stated_rate() < sample_rate ? stated_rate() : 0;
+}
+
 std::string VdifExtension::misfit(std::uint64_t sample_rate) const {
   const auto says = [&](const std::string& what) {
     return fmt::format("its extended header (EDV {}) says that {}", version(), what);

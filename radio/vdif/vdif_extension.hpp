@@ -9,7 +9,8 @@ class VdifExtension {
  public:
   VdifExtension(const VdifFormat& format, ByteView frame, const VdifChoice& choice);
 
-  std::uint64_t sample_rate() const;  // 0 unless it leaves no doubt.
+  std::uint64_t sample_rate() const;                          // 0 unless it leaves no doubt.
+  std::uint64_t rate_below(std::uint64_t sample_rate) const;  // That it could mean too, or 0.
   // How it contradicts what the samples are being taken for, or nothing.
   std::string misfit(std::uint64_t sample_rate) const;
   bool marks_invalid() const;  // The chosen channel.

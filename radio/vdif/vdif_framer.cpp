@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -17,6 +18,18 @@ constexpr std::int64_t kFamiliarSeconds = 60;
 constexpr std::uint64_t kFill = 0x1122334411223344;  // What Mark 5 and FlexBuff recorders write for what they lack.
 
 bool begins_with_fill(ByteView bytes) { return std::memcmp(bytes.data(), &kFill, sizeof kFill) == 0; }
+
+// Any 15 bytes of it hold one of these words.
+bool has_fill(ByteView payload) {
+  bool found = false;
+  for (std::size_t at = 0; at < payload.size(); at += sizeof kFill) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &payload[at], sizeof word);
+    if (word != std::rotl(word, 32)) continue;
+    for (int bits = 0; bits < 32; bits += 8) found |= word == std::rotl(kFill, bits);
+  }
+  return found;
+}
 
 bool are_close_in_time(const VdifHeader& one, const VdifHeader& other) {
   return one.epoch == other.epoch && std::abs(std::int64_t{one.seconds} - other.seconds) <= kFamiliarSeconds;
@@ -41,21 +54,23 @@ const char* other_format(std::uint32_t first_word) {
 
 void VdifFramer::push(ByteView bytes) {
   if (is_wanted_) uncut_.insert(uncut_.end(), bytes.begin(), bytes.end());
-  cut(false);
+  cut(Input::flowing);
 }
 
+void VdifFramer::pause() { cut(Input::paused); }
+
 void VdifFramer::finish() {
-  cut(true);
+  cut(Input::ended);
   if (!is_wanted_) return;
   if (!damage_ && !uncut_.empty()) note_damage(fmt::format("it is cut short, after {} bytes", uncut_.size()));
   if (damage_ && !is_recognised_) refuse();
 }
 
-void VdifFramer::cut(bool has_ended) {
+void VdifFramer::cut(Input input) {
   ByteView rest = uncut_;
   while (is_wanted_ && rest.size() >= kHeaderBytes) {
     if (offset_ == 0) std::memcpy(&first_word_, rest.data(), sizeof first_word_);
-    const std::optional<std::size_t> used = damage_ ? search(rest, has_ended) : take_frame(rest, has_ended);
+    const std::optional<std::size_t> used = damage_ ? search(rest, input == Input::ended) : take_frame(rest, input);
     if (!used) break;
     rest = rest.subspan(*used);
     offset_ += *used;
@@ -63,19 +78,23 @@ void VdifFramer::cut(bool has_ended) {
   uncut_.erase(uncut_.begin(), uncut_.end() - std::ssize(rest));
 }
 
-std::optional<std::size_t> VdifFramer::take_frame(ByteView rest, bool has_ended) {
+std::optional<std::size_t> VdifFramer::take_frame(ByteView rest, Input input) {
   VdifHeader header = VdifHeader::parse(rest);
   const VdifFormat& format = header.format;
   is_recognised_ |= last_length_ != 0 && format.frame_bytes == last_length_;
   if (const std::string problem = begins_with_fill(rest) ? "it is a fill pattern" : objection(header); !problem.empty())
     return note_damage(problem), last_valid_ ? 1 : 0;
-  if (rest.size() < format.frame_bytes && !has_ended) return {};
-  const ByteView frame = rest.first(std::min<std::size_t>(rest.size(), format.frame_bytes));
-  if (const std::size_t bytes = next_header_in(frame); bytes < format.frame_bytes)
+  const std::size_t wanted = format.frame_bytes + kHeaderBytes;
+  const bool is_all = input == Input::ended || (input == Input::paused && rest.size() == format.frame_bytes);
+  if (rest.size() < wanted && !is_all) return {};
+  if (const std::size_t bytes = next_header_in(rest.first(std::min(rest.size(), wanted))); bytes < format.frame_bytes)
     return note_damage(fmt::format("it is cut short, after {} bytes", bytes)), bytes;
+  const ByteView frame = rest.first(format.frame_bytes);
+  if (!header.invalid && rest.size() >= wanted && !ends_there(header, frame, rest.subspan(frame.size())))
+    return note_damage("no header follows it, so it may be cut short"), 1;
   if (!header.invalid) threads_.emplace(header.thread, format), last_valid_ = header;
   last_length_ = format.frame_bytes;
-  header.invalid |= begins_with_fill(frame.subspan(format.header_bytes)) || begins_with_fill(frame.last(sizeof kFill));
+  header.invalid |= has_fill(frame.subspan(format.header_bytes));
   is_wanted_ = on_frame(header, frame);
   return frame.size();
 }
@@ -112,10 +131,7 @@ std::string VdifFramer::objection(const VdifHeader& header) const {
   if (format.frame_bytes <= format.header_bytes)
     return fmt::format("its length, {} bytes, leaves no room for data", format.frame_bytes);
   if (header.invalid) {
-    const auto same_length = [&](const auto& thread) { return thread.second.frame_bytes == format.frame_bytes; };
-    if (threads_.empty() ? has_a_usual_length(format) || format.flaw().empty()
-                         : std::ranges::any_of(threads_, same_length))
-      return {};
+    if (threads_.empty() ? has_a_usual_length(format) || format.flaw().empty() : is_a_threads_length(format)) return {};
     return fmt::format("its length, {} bytes, is that of no thread", format.frame_bytes);
   }
   if (std::string flaw = format.flaw(); !flaw.empty()) return flaw;
@@ -131,6 +147,22 @@ bool VdifFramer::is_familiar(const VdifHeader& header) const {
   const VdifFormat& format = header.format;
   return format == last_valid_->format || (!header.invalid && are_close_in_time(header, *last_valid_) &&
                                            has_a_usual_length(format) && format.flaw().empty());
+}
+
+// Damage that begins just after a frame is told from damage that begins within it only if it is a pattern.
+bool VdifFramer::ends_there(const VdifHeader& header, ByteView frame, ByteView after) const {
+  if (begins_with_fill(after)) return !std::ranges::equal(frame.last(sizeof kFill / 2), after.first(sizeof kFill / 2));
+  const VdifHeader next = VdifHeader::parse(after);
+  const bool has_length = next.format.frame_bytes == frame.size() || is_a_threads_length(next.format);
+  const bool has_time = are_close_in_time(header, next);
+  if (has_length && has_time) return true;
+  if (std::ranges::count(after.first(sizeof kFill), after[0]) == sizeof kFill) return frame.back() != after[0];
+  return has_length || has_time;
+}
+
+bool VdifFramer::is_a_threads_length(const VdifFormat& format) const {
+  return std::ranges::any_of(threads_,
+                             [&](const auto& thread) { return thread.second.frame_bytes == format.frame_bytes; });
 }
 
 // A frame that was cut short has the next one's header among what would pass for its samples. The size, if it has none.

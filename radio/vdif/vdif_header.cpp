@@ -30,8 +30,7 @@ std::int64_t leap_seconds_before(std::int64_t unix_time) {
 std::string VdifFormat::flaw() const {
   if (version > 1) return fmt::format("version {} of VDIF is unknown", version);
   if (bits > 8 || !std::has_single_bit(bits)) return fmt::format("samples have {} bits, not 1, 2, 4 or 8", bits);
-  if (samples() == 0 || samples() * step_bits() != std::uint64_t{frame_bytes - header_bytes} * 8 ||
-      samples() * parts % 2 != 0) {
+  if (samples() == 0 || samples() * step_bits() != std::uint64_t{frame_bytes - header_bytes} * 8) {
     return fmt::format("{} bytes are not whole samples of {} channels", frame_bytes - header_bytes, channels);
   }
   return {};

@@ -118,6 +118,7 @@ TEST(Vdif, FourBitsHaveNoOffsetUnderEitherConventionAndTheWrongOneIsPointedOut) 
       for (const std::byte byte : out) sum += static_cast<std::int8_t>(byte);
     });
     converter.push(Buffer(Frame{.bits = 4, .payload = std::string(1 << 16, two_codes)}.bytes()).view());
+    converter.pause();
     EXPECT_EQ(sum == 0, converter.advice().empty());
     return converter.advice();
   };
@@ -243,7 +244,9 @@ TEST(Vdif, ARecordingGoesOnPastABadFrameWhereverThatIs) {
       Values expected;
       for (std::uint32_t index = 0; index < 200; ++index) {
         bytes += index == bad ? damaged : counted(index).bytes();
-        expected.insert(expected.end(), 64, index == bad ? kFlag : static_cast<int>(index % 10));
+        // The same bytes would be there if the frame before had been cut short, and the rubbish were longer.
+        const bool may_be_cut = index + 1 == bad && damaged == noise;
+        expected.insert(expected.end(), 64, index == bad || may_be_cut ? kFlag : static_cast<int>(index % 10));
       }
       const VdifOptions options{.sample_rate = 640, .start = k2020, .round_bytes = 64, .until = 200};
       SCOPED_TRACE(testing::Message() << "frame " << bad << " is " << testing::PrintToString(damaged));
@@ -266,6 +269,76 @@ TEST(Vdif, ButNotPastAChangeThatLastsOrARateThatIsTooLow) {
     EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 640}); }, refusal(offset + ": its length, station"));
     EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 576}); }, refusal("it is frame 9"));
   }
+}
+
+TEST(Vdif, BytesThatAreNoSamplesAreFlaggedWhereverTheyBegin) {
+  std::string noise(1001, 0);
+  std::ranges::generate(noise, std::mt19937());
+  for (const std::uint32_t bad : {0, 1, 17}) {
+    const std::string sound = counted(bad).bytes();
+    std::vector<std::string> cases;
+    for (std::size_t kept = 32; kept < sound.size(); ++kept) {
+      for (const std::string& after : {std::string(), std::string(4096, 0), std::string(512, -1), fill(200), noise})
+        cases.push_back(sound.substr(0, kept) + after);
+      if (kept + 16 <= sound.size()) cases.push_back(std::string(sound).replace(kept, 16, fill(16)));
+    }
+    for (const std::string& damaged : cases) {
+      std::string bytes;
+      Values expected;
+      for (std::uint32_t index = 0; index < 30; ++index) {
+        bytes += index == bad ? damaged : counted(index).bytes();
+        expected.insert(expected.end(), 64, index == bad ? kFlag : static_cast<int>(index % 10));
+      }
+      ASSERT_TRUE(convert(bytes, {.sample_rate = 640, .start = k2020, .round_bytes = 64}) == expected)
+          << "frame " << bad << " is " << testing::PrintToString(damaged.substr(0, 120));
+    }
+  }
+}
+
+TEST(Vdif, AFrameAtWhoseEndTheWriterPausesWaitsForNoOther) {
+  std::size_t given = 0;
+  VdifConverter converter({.sample_rate = 640, .round_bytes = 64}, [&](ByteView out) { given += out.size(); });
+  converter.push(Buffer(stream({counted(0), counted(1)})).view());
+  converter.pause();
+  EXPECT_EQ(given, 128);
+}
+
+// Real samples, `per_second` frames of 200, whose extended headers state 1,000 a second.
+std::string stating_1000(std::uint32_t version, std::uint32_t per_second, std::uint32_t count) {
+  std::string bytes;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    bytes += Frame{.number = index % per_second,
+                   .seconds = index / per_second,
+                   .extended = {version << 24 | 1},
+                   .payload = std::string(200, 'x')}
+                 .bytes();
+  }
+  return bytes;
+}
+
+TEST(Vdif, ARecordingOfHalfTheRateIsRefusedBeforeAnyOfItIsGiven) {
+  for (const std::uint32_t frames : {6, 40}) {
+    VdifConverter converter({.sample_rate = 2000}, [](ByteView) { ADD_FAILURE(); });
+    const Buffer recording(stating_1000(1, 5, frames));
+    EXPECT_THAT([&] { (converter.push(recording.view()), converter.finish()); }, refusal("after 1000 samples"));
+  }
+  EXPECT_EQ(convert(stating_1000(1, 10, 40), {.sample_rate = 2000, .round_bytes = 200}), Values(8000, 'x' - 128));
+  EXPECT_EQ(convert(stating_1000(1, 10, 3), {.sample_rate = 2000, .round_bytes = 200}), Values(600, 'x' - 128));
+}
+
+TEST(Vdif, ARateThatIsTooHighIsRefusedThoughNoHeaderStatesOne) {
+  EXPECT_THAT([] { convert(stating_1000(0, 5, 40), {.sample_rate = 1600}); }, refusal("after 1000 samples"));
+}
+
+TEST(Vdif, FramesOfAnOddCountAreTurnedOverAndFlaggedInPairs) {
+  const auto frame = [](std::uint32_t number) {
+    return Frame{.number = number, .log_channels = 3, .payload = std::string(24, static_cast<char>(129 + number))};
+  };
+  const VdifOptions options{.choice = {.lower_sideband = true}, .sample_rate = 30, .round_bytes = 6};
+  EXPECT_THAT(convert(stream({frame(0), frame(1), frame(2), frame(3)}), options),
+              ElementsAre(1, -1, 1, -2, 2, -2, 3, -3, 3, -4, 4, -4));
+  EXPECT_THAT(convert(stream({frame(0), frame(3)}), options),
+              ElementsAre(1, -1, kFlag, kFlag, kFlag, kFlag, kFlag, kFlag, kFlag, kFlag, 4, -4));
 }
 
 TEST(Vdif, SamplesOfSixteenBitsAreRefusedAsWhatTheyAre) {
