@@ -26,11 +26,11 @@ void ControlCall::keep_trying() {
 
   if (request_.call != 0) ++request_.resends;
   if (request_.call == 0 && !request_.only_reads()) request_.call = view_.loop().random() | 1;
+  if (asked_ != coordinator.incarnation) request_.is_carried_over |= std::exchange(request_.ticket, 0) != 0;
   request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;
   if (request_.verb == Verb::set_standing && request_.standing == Standing::forgotten)
     request_.forgets_disk |= view_.cluster().has_new_disk(view_.cluster().find_machine(request_.machine));
-  asked_at_ = view_.loop().now();
   connection_ = view_.network().dial(coordinator.address, Lane::control);
   connection_->on_progress = [this] { asked_at_ = view_.loop().now(); };
   connection_->on_close = [this](const std::string& reason) {
@@ -39,10 +39,20 @@ void ControlCall::keep_trying() {
   };
   connection_->on_message = [this](const Message& message) {
     auto answer = expect<Answer>(message);
+    if (lacks_ticket()) {
+      well_formed(answer.ticket != 0, "an answer with no ticket");
+      request_.ticket = answer.ticket;
+      return send_next();
+    }
     connection_.reset();
     std::exchange(done_, nullptr)(std::move(answer));
   };
-  send(*connection_, request_);
+  send_next();
+}
+
+void ControlCall::send_next() {
+  asked_at_ = view_.loop().now();
+  send(*connection_, lacks_ticket() ? Request{.verb = Verb::ticket, .to = asked_} : request_);
 }
 
 }  // namespace tidelock

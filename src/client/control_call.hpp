@@ -14,6 +14,8 @@ class ControlCall {
 
  private:
   void keep_trying();
+  bool lacks_ticket() const { return request_.needs_ticket() && request_.ticket == 0; }
+  void send_next();
 
   ClusterView& view_;
   Request request_;

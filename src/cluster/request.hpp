@@ -20,7 +20,10 @@ enum class Verb : std::uint8_t {
   unpin,
   plan,     // A client that gets no answer from etcd asks for the run's plan, if there is one after `known`.
   confirm,  // The outputs of a run that was made from an archive have been found identical to the archive's.
+  ticket,   // For the order that is to follow; see coordinator/runs/order_book.hpp.
 };
+
+using Ticket = std::uint64_t;
 
 struct Request {
   static constexpr std::uint8_t kType = 4;
@@ -47,8 +50,10 @@ struct Request {
   std::uint64_t call = 0;               // Random, and the same each time that one order is sent.
   std::uint32_t resends = 0;
   bool with_telling_links = false;  // Besides those of `links_of`; see cluster/by_stage.hpp.
+  Ticket ticket = 0;                // Of an order, from the coordinator that it is sent to.
+  bool is_carried_over = false;     // It had a ticket of an earlier coordinator.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
-            known, links_of, to, forgets_disk, call, resends, with_telling_links)
+            known, links_of, to, forgets_disk, call, resends, with_telling_links, ticket, is_carried_over)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {
@@ -56,8 +61,10 @@ struct Request {
            verb == Verb::unpin || verb == Verb::confirm || (verb == Verb::open && log);
   }
   bool only_reads() const {
-    return verb == Verb::status || verb == Verb::list || verb == Verb::plan || (verb == Verb::open && !log);
+    return verb == Verb::status || verb == Verb::list || verb == Verb::plan || verb == Verb::ticket ||
+           (verb == Verb::open && !log);
   }
+  bool needs_ticket() const { return !only_reads() && verb != Verb::open; }
 };
 
 // For `links_of`. Links can be nine tenths of a status, so whoever asks again and again should do without.
@@ -81,7 +88,8 @@ struct Answer {
   Buffer plan;
   Revision pulse = kAbsent;          // With a status or a plan: the last that it wrote. A copy of etcd lacks that.
   std::vector<Incarnation> unheard;  // With a plan: the record's agents that have never reported to it.
-  TL_FIELDS(refusal, status, failure, cluster, plan, pulse, unheard)
+  Ticket ticket = 0;
+  TL_FIELDS(refusal, status, failure, cluster, plan, pulse, unheard, ticket)
 };
 
 }  // namespace tidelock

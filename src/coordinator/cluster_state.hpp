@@ -4,6 +4,7 @@
 #include "coordinator/recovery/recovery.hpp"
 #include "coordinator/runs/maintenance.hpp"
 #include "coordinator/runs/needs.hpp"
+#include "coordinator/runs/order_book.hpp"
 #include "coordinator/status/event_history.hpp"
 
 namespace tidelock {
@@ -24,6 +25,7 @@ struct ClusterState {
   WorkingSet working_set;
   Recovery recovery;
   OpenRuns runs;
+  OrderBook orders;
 
   OpenRun* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
   const OpenRun* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }

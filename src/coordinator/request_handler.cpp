@@ -57,6 +57,7 @@ Outcome refused_if(std::string refusal) {
 }
 
 const Outcome kAlone{Result::failed, "it has been done, but only one machine knows of that; start another"};
+const Outcome kOvertaken{Result::failed, "a later order has overtaken this one, and stands; see `tidelock status`"};
 const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidelock recover` rebuilds them"};
 
 }  // namespace
@@ -67,7 +68,8 @@ Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
   if (request_.verb == Verb::status && map.phase != Phase::normal) return outcome_ = {}, try_once(map, next);
   const Plan* plan = request_.verb == Verb::stop || request_.verb == Verb::submit ? map.find(request_.run) : nullptr;
   if (plan != nullptr && plan->state != RunState::deleted) begin_anew_if_overruled(*plan, map);
-  if (outcome_.kind == Result::pending) outcome_ = try_once(map, next);
+  if (outcome_.kind == Result::pending)
+    outcome_ = request_.needs_ticket() ? try_in_turn(map, next) : try_once(map, next);
   if (request_.run != 0 && map.phase == Phase::normal) state_.working_set.want(request_.run, kLinger);
   return outcome_.kind == Result::done && has_closed(map) ? Outcome{} : outcome_;
 }
@@ -77,6 +79,41 @@ bool RequestHandler::has_closed(const ClusterMap& map) const {
   const IndexEntry* entry = state_.index.find(request_.run);
   return map.phase == Phase::normal && !map.runs.contains(request_.run) && entry != nullptr &&
          entry->state != RunState::deleted && !state_.working_set.damaged().contains(request_.run);
+}
+
+// Nothing until that is known. Empty if the order is for no run that there is.
+std::optional<std::string> RequestHandler::run_name(const ClusterMap& map) const {
+  if (request_.verb == Verb::submit) return request_.name;
+  if (!request_.is_an_order_for_a_run()) return "";
+  if (const Plan* plan = map.find(request_.run)) return plan->name;
+  if (const IndexEntry* entry = state_.index.find(request_.run)) return entry->name;
+  return state_.index.ready() && map.phase != Phase::recovering ? std::optional<std::string>("") : std::nullopt;
+}
+
+bool RequestHandler::has_been_carried_out(const ClusterMap& map) const {
+  if (carried_out_ || has_recovered_) return true;
+  const bool submits = request_.verb == Verb::submit;
+  const Plan* plan = map.find(submits ? state_.index.find(request_.name, map) : request_.run);
+  if (plan == nullptr) return false;
+  if (request_.verb == Verb::remove) return plan->state == RunState::deleted;
+  return submits ? plan->submission == request_.submission : plan->orders >= stop_order_;
+}
+
+Outcome RequestHandler::try_in_turn(const ClusterMap& map, Proposal& next) {
+  OrderBook& book = state_.orders;
+  const Position now = map.history.now();
+  const std::optional<std::string> name = run_name(map);
+  if (!name) return {};
+  book.enter(request_, *name);
+  const bool is_overtaken = book.is_overtaken(request_) && !has_been_carried_out(map);
+  if (is_overtaken ? book.may_yet_be_written(request_, now) : book.may_yet_be_undone(request_, now)) {
+    ++next.last_order;  // Of all the writes that follow from one map only one succeeds, so any change settles that.
+    return {};
+  }
+  if (is_overtaken) return kOvertaken;
+  Outcome outcome = try_once(map, next);
+  if (outcome.kind == Result::pending && !has_been_carried_out(map)) book.note_proposed(request_, now);
+  return outcome;
 }
 
 Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {

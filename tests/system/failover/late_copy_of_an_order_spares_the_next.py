@@ -4,13 +4,15 @@
 A command whose request is held up in the network asks again after 3 s, on a new connection, and exits 0. The first copy arrives later, and is carried out too, after the operator's next order.
 Here `submit --retain 500` is followed by a plain `submit`, and 5,000 rounds are then fed. The late copy brings the retention back, and they are deleted.
 With the argument `stop`, `stop` is followed by `submit`, and the run is then stopped again. With `plain`, the first copy never arrives.
+With `interrupted`, the operator interrupts the first command before it has asked again.
 
 The agents are reached through a proxy. It delays what the command sends on one connection, and lets the FIN follow a round trip later, as TCP does when it retransmits.
 
 Cause: the coordinator cannot tell an order that has been carried out and overtaken from a new one. RequestHandler::apply_submit and submit() (coordinator/runs/run_requests.cpp) know only the id of
 the first submission and of the last; a stop, an unpin and a change of standing have no id at all."""
 # Bug: 764
-# Cases: stop
+# Bug: 1201
+# Cases: stop, interrupted, interrupted-stop
 import select, sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -25,12 +27,12 @@ def is_victims(peer):
 def carry(client, target, may_hold):
     with client, contextlib.suppress(OSError), socket.create_connection(target) as server:
         for each in client, server: each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        turns = [client]  # The handshake takes three: the server's, the client's and the server's.
+        turns = [client]  # The handshake takes three: the server's, the client's and the server's. The ticket takes two.
         while True:
             for ready in select.select([client, server], [], [])[0]:
                 if not (data := ready.recv(1 << 16)): return
                 if ready is not turns[-1]: turns.append(ready)
-                if len(turns) == 5 and may_hold:
+                if len(turns) == 7 and may_hold:
                     held.append(data); release.wait()
                     while more := client.recv(1 << 16): data += more
                     if "plain" not in sys.argv: server.sendall(data)
@@ -49,10 +51,12 @@ with Lab() as c:
         c.start(m, [T, "agent", *c.at, "--name", m, "--dir", c.root / m, "--listen", f"127.0.0.1:{p}", "--advertise", "127.0.0.2"])
     submit = ["submit", c.graph, "--machines", 3, "--rate", "max"]
     need(c(*submit).returncode == 0 and until(c.healthy, 60), "submit"); data = os.urandom(5000 * F); feed(c, data[:100 * F], 0)
-    first = ["stop"] if "stop" in sys.argv else [*submit, "--retain", 500]
+    first = ["stop"] if sys.argv[-1].endswith("stop") else [*submit, "--retain", 500]
     with starting: victim.append(c.start("victim", [T, *first, *c.at]))
-    need(victim[0].wait(60) == 0 and held, "the first order")
-    need(c(*submit).returncode == 0, "the second order"); print("both orders have exited 0, and the run is", c.status()["state"])
+    interrupted = sys.argv[-1].startswith("interrupted")
+    if interrupted: need(until(lambda: held, 20), "the first order"); c.sig("victim", signal.SIGINT)
+    need((victim[0].wait(60) != 0) == interrupted and held, "the first order")
+    need(c(*submit).returncode == 0, "the second order"); print("the second order has exited 0, and the run is", c.status()["state"])
     release.set(); time.sleep(1)
     for at in range(100, 5000, 700): feed(c, data[at * F:(at + 700) * F], at); time.sleep(.5)
     until(lambda: c.status()["inputs"][0]["first"] > 0, 5); x, r = c.status(), c("read", "dish", "--feed")

@@ -1,0 +1,18 @@
+# 1201: A delayed, interrupted order undid the next
+
+`submit --retain 500` was held up in the network, and the operator interrupted it. A plain `submit` followed, and exited 0. Then the first arrived, and acknowledged rounds were trimmed. `stop`, `delete`, `pin`, `unpin` and `drain` could do likewise.
+
+**Cause.** The coordinator knew a late copy only of an order of which it had seen a later copy (bug 764). Nothing said when an order had been given.
+
+**Fix.** A client draws a numbered ticket from the coordinator, and then sends its order with it. An order that would undo one with a later ticket fails, whether it arrives late or was still waiting (`coordinator/runs/order_book`).
+An order may also be late on its way from the coordinator to etcd, so that the next finds nothing to do. That one now waits until the earlier write has landed or cannot.
+
+**Rejected.** The clients' clocks do not agree. The version of the map that the client had seen does not move when the later order changes nothing, as when a pin is given again.
+Failing every order that any later one has passed would fail commands that merely run side by side.
+
+**Cost.** One more round trip for each order, and the last 4,096 orders in the coordinator's memory. A command that is overtaken while it runs exits 1.
+The book does not outlive its coordinator. Nor does the order of a command that has ended; but one that is still running gives its order to the next coordinator, which does not know what the last one took meanwhile.
+
+**Tests.** `tests/sim/runs/late_orders_test.cpp`, and the cases `interrupted` of `tests/system/failover/late_copy_of_an_order_spares_the_next.py`.
+
+**Found by** a tester of the known issues, from the cost that bug 764 recorded.
