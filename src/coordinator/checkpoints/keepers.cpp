@@ -6,14 +6,15 @@ namespace {
 // So many are looked at for one whose rack has no copy yet. Beyond that, a small rack would get a copy of everything.
 constexpr std::size_t kChoices = 6;
 
+// A guest's host may trim at any time, and does not wait for the guest's checkpoints.
 bool trims(const Plan& plan) {
-  return plan.options.retain != kForever ||
+  return plan.options.retain != kForever || plan.options.guest ||
          std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
 }
 
 bool trims_input(const Plan& plan) {
-  return trims(plan) &&
-         std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
+  const auto may_go = [&](const LogLayout& log) { return log.is_feed && (!log.borrowed || plan.options.guest); };
+  return trims(plan) && std::ranges::any_of(plan.logs, may_go);
 }
 
 // A checkpoint that stands in for trimmed input must survive what the input would have, with all its shards in place.

@@ -43,16 +43,19 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   for (const Holder& holder : fetching) {
     if (!repeats(holder, able)) able.push_back(holder);
   }
-  if (wants_wholes || !racks_->can_lose_one()) return;
+  if (!racks_->can_lose_one()) return;
+  k_ = wants_wholes ? 1 : code.k;
   // No copy is ever complete where a round is lost, or only on machines that are down. The other rounds still have to
   // outlast a rack.
-  const bool has_a_hole = complete.size() < code.k && !is_loading && !coverage.readable().covers(kept);
-  find_seconds(code, has_a_hole || plan.logs[log].lost.overlaps(rounds) ? able : complete, done, fetching);
+  const bool has_a_hole = complete.size() < k_ && !is_loading && !coverage.readable().covers(kept);
+  const std::vector<Holder>& firsts = has_a_hole || plan.logs[log].lost.overlaps(rounds) ? able : complete;
+  // Holders that no disk has room for cannot make up for a rack.
+  const std::size_t expected = std::max({k_, firsts.size(), std::min(wanted, std::max(able.size(), seats.machines()))});
+  find_seconds(expected - k_, firsts, done, fetching);
 }
 
-void Survey::find_seconds(Code code, std::span<const Holder> firsts, const std::vector<Holder>& done,
+void Survey::find_seconds(std::size_t spares, std::span<const Holder> firsts, const std::vector<Holder>& done,
                           const std::vector<Holder>& fetching) {
-  const std::size_t spares = std::max(firsts.size(), wanted) - code.k;
   for (std::size_t i = 0; i < firsts.size(); ++i) {
     const Holder& holder = firsts[i];
     if (racks_->beside(holder.machine, firsts.first(i), &Holder::machine) < spares) continue;
@@ -62,12 +65,24 @@ void Survey::find_seconds(Code code, std::span<const Holder> firsts, const std::
     };
     if (const auto second = std::ranges::find_if(done, is_second); second != done.end()) {
       seconds.push_back(*second);
+      complete_seconds_.push_back(*second);
       continue;
     }
     lacks_seconds = true;
     if (const auto second = std::ranges::find_if(fetching, is_second); second != fetching.end())
       seconds.push_back(*second);
   }
+}
+
+bool Survey::outlasts_a_rack() const {
+  return std::ranges::all_of(complete, [&](const Holder& lost) {
+    const auto is_left = [&](const Holder& holder) { return racks_->of(holder.machine) != racks_->of(lost.machine); };
+    const auto can_be_had = [&](const Holder& holder) {
+      const auto stands_in = [&](const Holder& second) { return second.shard == holder.shard && is_left(second); };
+      return is_left(holder) || std::ranges::any_of(complete_seconds_, stands_in);
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(complete, can_be_had), k_);
+  });
 }
 
 std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const RunReports& reports) {

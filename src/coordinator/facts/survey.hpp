@@ -4,7 +4,8 @@
 // for two shards to spare, that is mirrored instead, for as long as it is so.
 //
 // What a rack has beyond its share does not count, and so is moved. The share is that of a new epoch, or more while
-// racks are away. If it is then more than the segment could lose, some shards get a second holder in another rack.
+// racks are away or full. If it is then more than the segment could lose, the excess gets a second holder in another
+// rack, and the segment is not full without that.
 #pragma once
 
 #include "cluster/directive.hpp"
@@ -25,21 +26,25 @@ struct Survey {
   std::vector<Holder> complete;  // those that have all the rounds,
   std::vector<Holder> able;      // and together with them, those that can be expected to.
   std::vector<Holder> surplus;   // Of the complete ones, those that would be too many to lose with their rack.
-  std::vector<Holder> seconds;   // They have those shards in other racks, or can be expected to.
+  std::vector<Holder> seconds;   // They have the same in other racks, or can be expected to.
   bool lacks_seconds = false;    // Some are missing, or not complete.
   Coverage coverage;
   bool all_answered = true;
 
   bool is_full() const { return complete.size() >= wanted && !lacks_seconds; }
   bool is_wanted_kind(const Holder& holder) const { return (holder.shard == kWhole) == wants_wholes; }
+  // Whether the complete holders and their complete seconds could give the rounds without any one rack.
+  bool outlasts_a_rack() const;
   // Whether it would add nothing to those.
   bool repeats(const Holder& holder, const std::vector<Holder>& others) const;
 
  private:
-  void find_seconds(Code code, std::span<const Holder> firsts, const std::vector<Holder>& done,
+  void find_seconds(std::size_t spares, std::span<const Holder> firsts, const std::vector<Holder>& done,
                     const std::vector<Holder>& fetching);
 
   const Racks* racks_;
+  std::size_t k_ = 1;  // So many holders of the wanted kind give a round.
+  std::vector<Holder> complete_seconds_;
 };
 
 // A copy that others have taken over, as they have just confirmed.

@@ -288,7 +288,8 @@ bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
     return (tail.ensemble.includes(holder.machine) && !tail.predecessor) ||
            reports_.holding(holder.machine, log)->fence_saved || reports_.short_of_disk(holder.machine);
   });
-  const bool needs_one_rack = complete < k + losses && survey.lacks_seconds && remedy != Remedy::accept_loss;
+  const bool needs_one_rack =
+      reports_.racks().can_lose_one() && !survey.outlasts_a_rack() && remedy != Remedy::accept_loss;
   if (complete >= enough && !needs_one_rack && !reports_.calling_roll()) return true;
   // What has been fetched may yet reach a disk, and must not pass for rounds that the seal did not know of.
   if (rounds.end < tail.copy.end) tail.spared_end = std::max(tail.spared_end, tail.copy.end);

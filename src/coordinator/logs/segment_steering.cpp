@@ -126,7 +126,7 @@ std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, 
     able.push_back({machine, shard});
   }
   std::erase_if(able, [&](const Holder& holder) { return std::ranges::count(segment.holders, holder) > 0; });
-  return able;
+  return able.empty() ? recruit_seconds(log, segment, survey) : able;
 }
 
 std::vector<Holder> SegmentSteering::recruit_seconds(LogId log, const Segment& segment, const Survey& survey) {

@@ -42,6 +42,12 @@ struct InRacks : Histories {
     cluster.machines()[i].computer().cut_power();
     cluster.machines()[i].computer().drive().wipe();
   }
+  void set_room(std::string_view letters, std::uint64_t bytes) {
+    for (std::size_t i = 0; i < racks.size(); ++i) {
+      Drive& drive = cluster.machines()[i].computer().drive();
+      if (letters.find(racks[i]) != std::string_view::npos) drive.set_capacity(drive.used_bytes() + bytes);
+    }
+  }
   void await_leave_to_lose_one() {
     for (int tries = 0; tries == 0 || !rack_loss(status()).is_bearable(); ++tries) {
       ASSERT_LT(tries, 20) << to_text(status());
@@ -160,6 +166,65 @@ TEST_F(InRacks, OneAloneAcknowledgesNothingUntilTheOthersAreForgotten) {
   EXPECT_THAT(status().problems, Contains(HasSubstr("the logs wait for a second rack")));
   set_standing({"m6"}, Standing::forgotten);
   expect_all_there();
+}
+
+// Bug: 1203
+TEST_F(InRacks, WholeCopiesInTheOnlyOneWithRoomAreNotEnough) {
+  start_on("aaabbcc");
+  switch_off('c');
+  world.run_for(3s);
+  feed_more();
+  const Epoch mirrored = log(kFeed).tail.epoch;
+  start_all();
+  await_leave_to_lose_one();
+  set_room("bc", 0);
+  EXPECT_FALSE(feed({fed, fed + 100}, frames({fed, fed + 100}, 'c')));
+  for (const Holder& holder : std::vector(log(kFeed).find_segment(mirrored)->holders)) {
+    if (racks[holder.machine] != 'a') machine(holder.machine).computer().cut_power();
+  }
+  world.run_for(20s);
+  const auto is_outside_a = [&](const Holder& holder) { return racks[holder.machine] != 'a'; };
+  EXPECT_TRUE(std::ranges::any_of(log(kFeed).find_segment(mirrored)->holders, is_outside_a));
+
+  set_room("bc", Drive::kAmpleBytes);
+  start_all();
+  await_leave_to_lose_one();
+  lose('a');
+  expect_all_there();
+}
+
+// Bug: 1340
+TEST_F(InRacks, ASealTakesInNoRoundsThatOnlyOneHasRoomFor) {
+  start_on("acab");  // The head is in c.
+  cluster.machine("m3").computer().drive().set_capacity(0);
+  feed_more();
+  const Epoch last = log(kFeed).tail.epoch;
+  ASSERT_TRUE(feed({fed, fed + 100}, frames({fed, fed + 100}, 'c')));  // Only the head knows that these are committed.
+  fed += 100;
+  lose('c');
+  world.run_for(20s);
+  EXPECT_EQ(log(kFeed).find_segment(last), nullptr);
+
+  set_room("b", Drive::kAmpleBytes);
+  ASSERT_TRUE(world.run_until([&] { return log(kFeed).find_segment(last) != nullptr; }, world.now() + 20s));
+  start_all();
+  await_leave_to_lose_one();
+  lose('a');
+  expect_all_there();
+}
+
+TEST_F(InRacks, ASealGoesRoundOneThatIsFull) {
+  start_on("aaaabbcc");
+  ASSERT_TRUE(feed({fed, fed + 100}, frames({fed, fed + 100}, 'c')));
+  fed += 100;
+  for (const std::size_t i : {1, 6, 7}) lose_machine(i);
+  for (const char* name : {"m6", "m7"}) cluster.machine(name).start();
+  set_room("c", kKiB);
+  expect_all_there();
+  set_room("c", Drive::kAmpleBytes);
+  lose('a');
+  world.run_for(5s);
+  EXPECT_TRUE(read(kFeed, {0, 1100}) == frames({0, 1100}, 'c'));
 }
 
 // A machine, and how far it is from each to the next.
