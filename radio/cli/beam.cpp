@@ -39,9 +39,9 @@ int write_filterbank(const Options& options) {
 
   // The span is that of the antennas' samples.
   const auto [from, to] = options.span.resolve(run.plan, run.graph);
-  const Round cell = correlator.transform.cell_rounds();
-  const Rounds rounds = {run.kept_from(beam.name, from ? std::optional(beam.lag + *from / cell * cell) : from),
-                         to ? std::min(kForever, beam.lag + radio::divide_up(*to, cell) * cell) : kForever};
+  Rounds rounds =
+      beam.output_rounds({from.value_or(correlator.begins), to.value_or(kForever)}, correlator.transform.cell_rounds());
+  rounds.first = from ? run.kept_from(beam.name, rounds.first) : std::max(rounds.first, run.first_kept(beam.name));
   radio::SigprocWriter writer(correlator, beam, options.average);
   ClusterReader reader(cluster, beam.name, false, rounds, options.follow);
   for (std::vector<std::byte> bytes; const auto frames = reader.next(); bytes.clear()) {

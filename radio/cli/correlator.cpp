@@ -25,7 +25,7 @@ namespace {
 using Texts = std::vector<std::string>;
 
 struct Options {
-  radio::Design design;
+  radio::Design design = {.scan_step = 1};
   std::size_t inputs = 0;
   double radius_m = 500;
   std::string layout;

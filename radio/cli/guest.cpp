@@ -1,18 +1,22 @@
-// What `tidelock submit` must know of a correlator that follows another run's feeds, or begins or ends at a time.
+// What `submit` and `replay` must know of a correlator that reads another run's feeds, or begins or ends at a time.
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "cli/common/guest_flags.hpp"
-#include "radio/correlator/correlator.hpp"
+#include "radio/correlator/beams.hpp"
 
 namespace tidelock::cli {
 namespace {
 
 void check_host(const Graph& graph, const Graph& host) {
   if (!radio::Correlator::is_in(graph) || !radio::Correlator::is_in(host)) return;
+  const std::vector<std::string> antennas = radio::Correlator::in(graph).input_names();
+  if (std::ranges::find_first_of(graph.feeds, antennas, {}, &LogSpec::name) == graph.feeds.end()) return;  // Simulated.
   const auto band_of = [](const Graph& each) {
     const auto correlator = radio::Correlator::in(each);
-    return fmt::format("--frequency {} --bandwidth {}{}", correlator.observation.frequency_hz,
-                       correlator.observation.bandwidth_hz, correlator.real ? " --real" : "");
+    const radio::Observation& observation = correlator.observation;
+    return fmt::format("--frequency {} --bandwidth {}{} --start {:%FT%T}", observation.frequency_hz,
+                       observation.bandwidth_hz, correlator.real ? " --real" : "", fmt::gmtime(observation.start));
   };
   if (const std::string ours = band_of(graph), theirs = band_of(host); ours != theirs)
     throw BadInput(fmt::format("those feeds were recorded with {}, and the graph was written for {}", theirs, ours));
@@ -21,7 +25,7 @@ void check_host(const Graph& graph, const Graph& host) {
 // It has the integrations that begin within the span. So one run takes over exactly where another ends.
 Rounds output_rounds(const Graph& graph, Rounds sampled) {
   if (graph.outputs.empty() || !radio::Correlator::is_in(graph)) return sampled;
-  return radio::Correlator::in(graph).output_rounds(sampled);
+  return radio::rounds_of_products(graph, sampled);
 }
 
 const Instrument kCorrelator(check_host, output_rounds);

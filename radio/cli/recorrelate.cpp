@@ -47,22 +47,34 @@ radio::Scan scan_at(const std::string& centre, std::size_t number, const radio::
                           radio::Intent::target, observation);
 }
 
+void name_short_scans(const radio::Design& design, Round end) {
+  for (std::size_t i = 1; i < design.scans.size(); ++i) {
+    const radio::Scan& scan = design.scans[i - 1];
+    const Round next = design.scans[i].from;
+    if (scan.intent == radio::Intent::idle || next <= design.begins || scan.from >= end) continue;
+    if (radio::divide_up(scan.from, design.integration) < radio::divide_up(next, design.integration)) continue;
+    fmt::print(stderr, "no integration begins in the scan of '{}' that was planned for round {}, so it is left out\n",
+               radio::field_name(scan), scan.from);
+  }
+}
+
 int recorrelate(const Options& options) {
   ClusterRerun rerun = {.cluster = options.cluster, .to_end_of_input = true};
   const DescribedRun run = DescribedRun::at(rerun.cluster);
   radio::Design design = design_for(options, run);
   const auto [from, to] = options.span.resolve(run.plan, run.graph);
   design.begins = from.value_or(0);
+  radio::insist(!to || design.begins < *to, "no integration begins in that span; give a --to that is after --from");
+  if (options.centres.empty()) name_short_scans(design, to.value_or(kForever));
 
   std::vector<ClusterRerun> reruns;  // All are written first, so that a bad one starts none.
   for (std::size_t i = 0; i < std::max<std::size_t>(1, options.centres.size()); ++i) {
     if (!options.centres.empty()) design.scans = {scan_at(options.centres[i], i + 1, design.observation)};
     const Graph graph = options.products.write(design, built_in_stages());
-    const auto correlator = radio::Correlator::in(graph);
     const auto next_integration = [&](Round round) { return radio::divide_up(round, design.integration); };
-    radio::insist(!to || next_integration(from.value_or(0)) < next_integration(*to),
+    radio::insist(!to || !design.beams.empty() || next_integration(from.value_or(0)) < next_integration(*to),
                   fmt::format("no integration begins in that span; one does every {} rounds", design.integration));
-    const Rounds rounds = correlator.output_rounds({from.value_or(0), to.value_or(kForever)});
+    const Rounds rounds = radio::rounds_of_products(graph, {from.value_or(0), to.value_or(kForever)});
     rerun.span = {from ? std::to_string(rounds.first) : "", to ? std::to_string(rounds.end) : ""};
     rerun.name = options.name;
     if (rerun.name.empty()) {

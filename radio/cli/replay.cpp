@@ -18,7 +18,7 @@ void hand_over(const Graph& source, Round cut, const radio::StateOf& state_of, G
   }
 }
 
-const Handover kHandover(radio::takes_orders, hand_over, "orders");
+const Handover kHandover(radio::takes_orders, hand_over, {"orders", "order_grid"});
 
 }  // namespace
 }  // namespace tidelock::cli

@@ -58,6 +58,33 @@ std::vector<BeamOutput> beams_in(const Graph& graph) {
   return beams;
 }
 
+Rounds BeamOutput::output_rounds(Rounds sampled, Round cell_rounds) const {
+  return {lag + sampled.first / cell_rounds * cell_rounds,
+          std::min(kForever, lag + divide_up(sampled.end, cell_rounds) * cell_rounds)};
+}
+
+Rounds rounds_of_products(const Graph& graph, Rounds sampled) {
+  const auto correlator = Correlator::in(graph);
+  const std::vector<BeamOutput> beams = beams_in(graph);
+  Rounds rounds = correlator.output_rounds(sampled);
+  if (beams.empty()) return rounds;
+  const Round length = correlator.integration_rounds;
+  const Round cell = correlator.transform.cell_rounds();
+  const Round next = divide_up(sampled.first, length) * length;
+  if (next >= sampled.end) rounds.end = 0;
+  Round first = correlator.first_round_to_settle_by(sampled.first / cell * cell);
+  for (const BeamOutput& beam : beams) {
+    const Rounds own = beam.output_rounds(sampled, cell);
+    first = std::min(first, own.first);
+    rounds.end = std::max(rounds.end, own.end);
+  }
+  // The integration before the span must not come out whole, or two runs that take turns would both have it.
+  if (correlator.begins < sampled.first)
+    first = std::max(first, std::max(correlator.link_rounds(), correlator.first_round_to_settle_by(next - length)) + 1);
+  rounds.first = std::min(rounds.first, first);
+  return rounds;
+}
+
 std::string doubt_about(const Beam& beam, const Correlator& correlator) {
   constexpr double kMostLoss = 0.02;
   Vector mean = {};

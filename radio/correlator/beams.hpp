@@ -20,9 +20,15 @@ struct BeamOutput : Beam {
   std::size_t average = 0;  // Spectra in each value.
   std::size_t time_slices = 1;
   std::vector<std::size_t> widths;  // By band: its channels in each round.
+
+  Rounds output_rounds(Rounds sampled, Round cell_rounds) const;  // Those of the cells that the span touches.
 };
 
 std::vector<BeamOutput> beams_in(const Graph& graph);  // Throws BadInput.
+
+// The rounds that a correlator must save for a span of the antennas' rounds: the integrations that begin in it, and all
+// of it in each beam.
+Rounds rounds_of_products(const Graph& graph, Rounds sampled);
 
 // A warning if phases alone cannot move the beam that far from the centre of a planned scan, or else nothing.
 std::string doubt_about(const Beam& beam, const Correlator& correlator);

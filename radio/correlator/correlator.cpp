@@ -34,13 +34,15 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
     if (input >= correlator.inputs.size() || !correlator.inputs[input].name.empty()) {
       throw BadInput(fmt::format("'{}' has input {}; number the filter banks 0, 1, 2, ...", node.name, input));
     }
-    correlator.inputs[input] = {graph.nodes[origin_of(graph, id)].name, id, position_of(setup)};
+    correlator.inputs[input] = {graph.nodes[origin_of(graph, id)].name, id, position_of(setup),
+                                static_cast<std::uint16_t>(known_as(setup))};
     correlator.observation = Observation::from(setup);
     correlator.real = setup.get<bool>("real");
     const std::size_t channels = transform_channels(setup);
     const Zoom zoom = zoom_of(setup);
     correlator.transform = {setup.input_bytes[0], channels, zoom.first, zoom.count};
-    correlator.gain_channels = gain_channels(setup);
+    correlator.gain_channels = order_grid(setup).channels;
+    correlator.keeps_rates = setup.params.contains("scan_step");
     correlator.taps = setup.get("taps");
     correlator.held_back = setup.get("max_delay") + (correlator.taps - 1) * channels / 2;
     if (node.inputs.size() > 1) correlator.control = graph.nodes[graph.links[node.inputs[1]].from].name;
@@ -96,6 +98,8 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   insist(cell_rounds(setup) == correlator.transform.cell_rounds(), "give all stages the same cell_rounds");
   correlator.settling = value_or<std::int64_t>(setup, "settling", 1);
   correlator.integration_rounds = setup.get("integration");
+  correlator.scan_step = scan_step(setup);
+  correlator.begins = value_or<std::int64_t>(setup, "begins", 0);
   correlator.polarisations = setup.get("polarisations");
   read_antennas(setup, correlator);
   correlator.scans = scans_of(setup);
@@ -175,9 +179,7 @@ double Correlator::middle_seconds(std::uint64_t integration) const {
 }
 
 Rounds Correlator::output_rounds(Rounds sampled) const {
-  const Round begins = divide_up(sampled.first, integration_rounds) * integration_rounds;
-  const Round links = lag - (transform.cell_rounds() - 1);
-  return {begins > settling ? begins - settling + links : 0,
+  return {first_round_to_settle_by(divide_up(sampled.first, integration_rounds) * integration_rounds),
           sampled.end == kForever ? kForever : first_slice(divide_up(sampled.end, integration_rounds))};
 }
 

@@ -15,6 +15,7 @@ struct Input {
   std::string name;  // Of the node that the voltages come from.
   NodeId filter_bank = 0;
   Vector position = {};
+  std::optional<std::uint16_t> known_as;  // By corrections; otherwise, by its place.
 };
 
 struct Engine {
@@ -32,7 +33,7 @@ struct Correlator {
   std::vector<std::string> input_names() const;
   std::size_t antennas() const { return inputs.size() / polarisations; }
   std::string antenna_name(std::size_t antenna) const;
-  ScanClock clock() const { return {observation, round_seconds(), integration_rounds}; }
+  ScanClock clock() const { return {observation, round_seconds(), integration_rounds, scan_step}; }
   double round_seconds() const { return transform.round_seconds(observation); }
   double channel_width_hz() const { return observation.bandwidth_hz / static_cast<double>(transform.channels); }
   double channel_hz(std::size_t channel) const;  // Counted from the output's first.
@@ -40,6 +41,9 @@ struct Correlator {
   double middle_seconds(std::uint64_t integration) const;
   // The output's round that holds the first slice of an integration. All earlier integrations are complete by then.
   Round first_slice(std::uint64_t integration) const { return lag + (integration + 1) * integration_rounds; }
+  Round link_rounds() const { return lag - (transform.cell_rounds() - 1); }
+  // Where a run's outputs must begin for its filter banks to have filled by that round of the antennas.
+  Round first_round_to_settle_by(Round round) const { return round > settling ? round - settling + link_rounds() : 0; }
   // Those that a run must save to have the integrations that begin within a span of the antennas' rounds.
   Rounds output_rounds(Rounds sampled) const;
 
@@ -57,7 +61,8 @@ struct Correlator {
   FeedAngles feeds;
   std::vector<Scan> scans;  // As planned. The output says which came to pass.
 
-  std::string control;  // The control feed's name, if there is one.
+  std::string control;       // The control feed's name, if there is one.
+  bool keeps_rates = false;  // Whether its stages know Correction::kKeepsRate. A run keeps those that it began with.
   double lead_s = 0;
   double flag_silent_s = 0;
 
@@ -68,6 +73,8 @@ struct Correlator {
   std::uint32_t design = 0;  // As its labels have it.
   std::size_t frame_bytes = 0;
   Round integration_rounds = 0;
+  Round scan_step = 1;
+  Round begins = 0;    // Earlier integrations are labelled idle.
   Round lag = 0;       // From the antennas to the output, with the time that it takes to fill a cell.
   Round settling = 1;  // Before new filter banks have filled.
   std::vector<Engine> engines;

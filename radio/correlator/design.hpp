@@ -41,6 +41,7 @@ struct Design {
   std::optional<ZoomRange> zoom;
   std::size_t taps = 4;
   Round integration = 20000;
+  Round scan_step = 0;                      // To which the times of scans are rounded up; 0 for the integration.
   Round begins = 0;                         // Earlier integrations are labelled idle.
   std::size_t machines = 0;                 // To spread the work over; 0 if that is not known.
   Processor processor = Processor::avx512;  // The slowest kind that they have.
@@ -81,7 +82,9 @@ struct Design {
   std::size_t geometric_delay() const;  // The most that any antenna can have, in samples.
   Transform transform() const { return choose_transform(channels, frame_bytes, zoom, observation, real); }
   double round_seconds() const { return transform().round_seconds(observation); }
-  ScanClock clock() const { return {observation, round_seconds(), integration}; }
+  ScanClock clock() const {
+    return {observation, round_seconds(), integration, scan_step != 0 ? scan_step : integration};
+  }
 };
 
 inline constexpr std::size_t kDefaultDays = 7;

@@ -76,6 +76,32 @@ bool fixes_schedule(const LoggedOrder& order) {
   return order.is_schedule_change() && order.schedule_change().kind == ScheduleChange::kFix;
 }
 
+std::optional<OrderGrid> grid_of(const Graph& graph) {
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    if (is_filter_bank(graph.nodes[id]) && takes_orders(graph.nodes[id])) return order_grid(setup_of(graph, id));
+  }
+  return std::nullopt;
+}
+
+void pass_on_grid(const Graph& source, Graph& graph) {
+  const std::optional<OrderGrid> night = grid_of(source);
+  const std::optional<OrderGrid> own = grid_of(graph);
+  if (!night || !own || night == own) return;
+  for (NodeSpec& node : graph.nodes) {
+    if (!takes_orders(node)) continue;
+    node.params["order_grid"] =
+        std::vector{static_cast<std::int64_t>(night->channels), static_cast<std::int64_t>(night->scan_step),
+                    static_cast<std::int64_t>(night->integration)};
+  }
+  // A plan whose times were rounded in another way may fall on the other side of an order.
+  const std::optional<Setup> before = label_setup(source);
+  const std::optional<Setup> now = label_setup(graph);
+  if (!before || !now || night->scan_step % own->scan_step == 0 || plans_other_fields(source, graph)) return;
+  insist(std::ranges::equal(scans_of(*before), scans_of(*now), {}, &Scan::from, &Scan::from),
+         "the graph has its scans' times only to an integration, so the run's orders could miss them; write it again "
+         "with `tidelock correlator`");
+}
+
 }  // namespace
 
 bool plans_other_fields(const Graph& source, const Graph& graph) {
@@ -103,6 +129,7 @@ bool takes_orders(const Graph& graph) {
 
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
   check_numbering(source, graph);
+  pass_on_grid(source, graph);
   LoggedOrders orders = cut == 0 ? LoggedOrders() : orders_before(source, cut, state_of);
   std::erase_if(orders, fixes_schedule);
   if (new_centre(source, graph)) {

@@ -18,7 +18,8 @@ bool plans_other_fields(const Graph& source, const Graph& graph);
 // A node's state in the source's checkpoint at the cut, or nothing if the source began there with new stages.
 using StateOf = std::function<std::optional<Buffer>(NodeId)>;
 
-// Sets the stages' `orders`. Throws BadInput if the source cannot tell them all, or they would mean something else.
+// Sets the stages' `orders`, and the `order_grid` that those and the feed's were given on.
+// Throws BadInput if the source cannot tell them all, or they would mean something else.
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph);
 
 }  // namespace tidelock::radio

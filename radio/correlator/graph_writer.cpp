@@ -111,6 +111,8 @@ class Writer {
       text += fmt::format("sources = {}\n", table_of(to_parameter(*design_.simulated, design_.feeds), 6));
     if (design_.simulated && !design_.simulated->pulses.empty())
       text += fmt::format("pulses = {}\n", table_of(design_.simulated->pulses, 5));
+    if (design_.scan_step != 0 && (design_.control || design_.scans.back().from != 0))
+      text += fmt::format("scan_step = {}\n", design_.scan_step);
     if (design_.begins != 0) text += fmt::format("begins = {}\n", design_.begins);
     if (design_.gain_channels != 0) text += fmt::format("gain_channels = {}\n", design_.gain_channels);
     if (design_.kurtosis_sigmas != 0) text += fmt::format("kurtosis = {}\n", design_.kurtosis_sigmas);

@@ -66,8 +66,10 @@ Order parse_correction(Words words, const Correlator& correlator) {
   take("delay", correction.delay_s, Correction::kDelay);
   take("rate", correction.delay_rate, 0);
   expect(!settings.contains("rate") || settings.contains("delay"), "a rate needs the delay that it starts from");
-  expect(!settings.contains("rate") || settings.contains("from"), "a rate needs the round that it starts from");
+  expect(correction.delay_rate == 0 || settings.contains("from"), "a rate needs the round that it starts from");
   expect(!settings.contains("channels") || !settings.contains("delay"), "a delay is for all channels");
+  if (settings.contains("delay") && !settings.contains("rate") && correlator.keeps_rates)
+    correction.fields |= Correction::kKeepsRate;
   expect(correction.fields != 0, "that corrects nothing");
   insist(correction.in_range(), "keep gain within 0 to 1e6, phase within 360, delay within 1 and rate within 0.001");
   if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.gain_channels);
@@ -82,7 +84,7 @@ Order parse_correction(Words words, const Correlator& correlator) {
     return order;
   }
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
-    correction.input = static_cast<std::uint16_t>(input);
+    correction.input = correlator.inputs[input].known_as.value_or(input);
     order.frames.push_back(std::bit_cast<ControlFrame>(correction));
   }
   return order;
@@ -94,6 +96,7 @@ Order parse_gains_order(Words words, const Correlator& correlator, const Order::
   for (Correction& correction :
        parse_gains(read_file(path), path, correlator.input_names(), correlator.gain_channels)) {
     correction.from = order.from;
+    correction.input = correlator.inputs[correction.input].known_as.value_or(correction.input);
     order.frames.push_back(std::bit_cast<ControlFrame>(correction));
   }
   insist(!order.frames.empty(), path + " has no gains");
@@ -107,6 +110,7 @@ Order parse_schedule_change(Words words, const Correlator& correlator) {
   if (words[0] == "cancel") {
     expect(words.size() == 2, "'cancel' takes a time");
     order.effect = "the schedule is cancelled";
+    order.step = correlator.scan_step;
   } else {
     change.kind = ScheduleChange::kAdd;
     change.scan = parse_scan(order.from, words.subspan(2), correlator.observation);

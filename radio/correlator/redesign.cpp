@@ -23,6 +23,7 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
     range.input = static_cast<std::uint16_t>(design.known_as.size());
     design.gains.push_back(range);
   }
+  design.gain_channels = gain_channels(setup);
   design.known_as.push_back(known_as(setup));
   design.kurtosis_sigmas = value_or(setup, "kurtosis", 0.0);
   const std::size_t max_delay = setup.get("max_delay");
@@ -50,7 +51,7 @@ Design design_in(const Graph& graph) {
                    .frame_bytes = run.transform.frame_bytes,
                    .taps = run.taps,
                    .integration = run.integration_rounds,
-                   .gain_channels = run.gain_channels,
+                   .scan_step = run.scan_step,
                    .control = !run.control.empty(),
                    .lead_s = run.lead_s};
   std::ranges::replace(design.dishes_m, 0.0, 1.0);  // Older graphs do not say.

@@ -50,9 +50,8 @@ Round ScanClock::round_at(const std::string& time) const {
   insist(seconds >= 0, fmt::format("{} is before the observation starts", time));
   insist(seconds < observation.lasts_seconds(),
          fmt::format("{} is after the delay model ends; `correlator --days` makes it longer", time));
-  constexpr double kRoundingError = 1e-6;
-  const double integrations = seconds / (round_seconds * static_cast<double>(integration));
-  return static_cast<Round>(std::ceil(integrations - kRoundingError)) * integration;
+  constexpr double kRoundingError = 1e-4;
+  return divide_up(static_cast<Round>(std::ceil(seconds / round_seconds - kRoundingError)), step) * step;
 }
 
 Direction parse_direction(const std::string& ra, const std::string& dec) {
@@ -93,7 +92,8 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
     insist(!words.empty(), fmt::format("write a scan as {}", kScanForms));
     check_units(row, columns[2], columns[3]);
     const Scan scan = parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
-    insist(scans.empty() || scans.back().from < scan.from, "begin each scan at least an integration after the last");
+    insist(scans.empty() || divide_up(scans.back().from, clock.integration) < divide_up(scan.from, clock.integration),
+           "begin each scan at least an integration after the last");
     scans.push_back(scan);
   });
   insist(!scans.empty(), fmt::format("{} has no scans; write a line for each: {}", path, kScanForms));

@@ -14,9 +14,10 @@ struct ScanClock {
   const Observation& observation;
   double round_seconds = 0;
   Round integration = 0;
+  Round step = 0;
 
-  // TIME is in UTC, as 2027-01-31T23:59:00, or +SECONDS from the start. Gives the first round of the first
-  // integration that begins then or later. Throws BadInput.
+  // TIME is in UTC, as 2027-01-31T23:59:00, or +SECONDS from the start. Gives the first round that begins then
+  // or later, and is a multiple of the step. Throws BadInput.
   Round round_at(const std::string& time) const;
 };
 

@@ -11,10 +11,10 @@ bool Correction::in_range() const {
          std::abs(delay_rate) <= 1e-3;
 }
 
-void Calibration::apply(const Correction& correction) {
+void Calibration::apply(const Correction& correction, Round round) {
   ++changes_;
   if ((correction.fields & Correction::kChannels) != 0) {
-    bandpass_.resize(channels_);
+    bandpass_.resize(channels_, unset_);
     const Phasor gain = Phasor{correction.gain, 0} * phasor_of_degrees(correction.phase_deg);
     for (std::size_t channel = correction.first_channel; channel < channels_ && channel <= correction.last_channel;) {
       bandpass_[channel++] = gain;
@@ -24,9 +24,10 @@ void Calibration::apply(const Correction& correction) {
   if ((correction.fields & Correction::kGain) != 0) current_.gain = correction.gain;
   if ((correction.fields & Correction::kPhase) != 0) current_.phase_deg = correction.phase_deg;
   if ((correction.fields & Correction::kDelay) != 0) {
-    current_.from = correction.from;
+    const bool keeps_rate = (correction.fields & Correction::kKeepsRate) != 0;
+    current_.from = keeps_rate && correction.from == 0 ? round : correction.from;
     current_.delay_s = correction.delay_s;
-    current_.delay_rate = correction.delay_rate;
+    if (!keeps_rate) current_.delay_rate = correction.delay_rate;
   }
 }
 
@@ -38,7 +39,7 @@ void Calibration::receive(const Correction& correction) {
 
 const Correction& Calibration::at(Round round) {
   auto next = pending_.begin();
-  for (; next != pending_.end() && next->from <= round; ++next) apply(*next);
+  for (; next != pending_.end() && next->from <= round; ++next) apply(*next, round);
   pending_.erase(pending_.begin(), next);
   return current_;
 }

@@ -10,7 +10,7 @@ namespace tidelock::radio {
 struct Correction {
   static constexpr std::uint32_t kTag = 0x32524F43;  // "COR2"
   static constexpr std::uint16_t kAllInputs = UINT16_MAX;
-  enum Field : std::uint16_t { kGain = 1, kPhase = 2, kDelay = 4, kChannels = 8 };
+  enum Field : std::uint16_t { kGain = 1, kPhase = 2, kDelay = 4, kChannels = 8, kKeepsRate = 16 };
 
   std::uint32_t tag = 0;
   std::uint16_t input = 0;
@@ -18,8 +18,9 @@ struct Correction {
   Round from = 0;            // A round of the antenna's feed. If that has passed: the round that carries this.
   double gain = 1;           // 0 flags the input, or the channels.
   double phase_deg = 0;
-  double delay_s = 0;     // How late the signal arrives, through cables say, beyond what geometry explains.
-  double delay_rate = 0;  // In seconds a second, counted from round `from`. It is set together with the delay.
+  double delay_s = 0;  // How late the signal arrives, through cables say, beyond what geometry explains.
+  double delay_rate =
+      0;  // In seconds a second, counted from round `from`. It is set with the delay, but for kKeepsRate.
   // With kChannels, it sets the gain and phase of these channels, which multiply those of the whole input.
   std::uint64_t first_channel = 0;
   std::uint64_t last_channel = 0;
@@ -31,9 +32,11 @@ struct Correction {
 // is dropped. They come at most one a round.
 class Calibration {
  public:
-  Calibration(std::uint16_t input, std::size_t channels) : input_(input), channels_(channels) {}
+  // `unset` stands for the gain of a channel that no correction has named.
+  Calibration(std::uint16_t input, std::size_t channels, Phasor unset = {})
+      : input_(input), channels_(channels), unset_(unset) {}
 
-  void apply(const Correction& correction);  // At once.
+  void apply(const Correction& correction, Round round = 0);  // At once.
   void receive(const Correction& correction);
   const Correction& at(Round round);  // Rounds must not go back.
   // By channel, as of that round. Empty until one has been set.
@@ -44,6 +47,7 @@ class Calibration {
  private:
   std::uint16_t input_;
   std::size_t channels_;
+  Phasor unset_;
   std::uint64_t changes_ = 0;
   Correction current_;  // Its `from` is that of the delay.
   std::vector<Phasor> bandpass_;

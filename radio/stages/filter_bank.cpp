@@ -13,7 +13,8 @@
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
-// so does an idle scan, or a time beyond the ephemeris. The phase follows the delay from one spectrum to the next.
+// so does an idle scan, one whose time is up, or a time beyond the ephemeris. The phase follows the delay from one
+// spectrum to the next.
 #include "radio/stages/filter_bank.hpp"
 
 #include <algorithm>
@@ -22,6 +23,7 @@
 #include <cstring>
 #include <tidelock/processor.hpp>
 
+#include "radio/stages/bandpass.hpp"
 #include "radio/stages/geometry.hpp"
 #include "radio/stages/kurtosis.hpp"
 #include "radio/stages/orders.hpp"
@@ -44,6 +46,9 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
           "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
   return corrections;
 }
+
+// They then cannot share a table with the graph's own gains.
+bool has_foreign_orders(const Setup& setup) { return order_grid(setup).channels != gain_channels(setup); }
 
 // A whole number of cells, so that a frame is never split.
 std::size_t ring_samples(const Setup& setup) {
@@ -103,12 +108,18 @@ class FilterBank : public Stage {
         cells_(cell_rounds_ > 1 ? divide_up(zoom_.count, cell_rounds_) * cell_rounds_ : rounds_at_once() * zoom_.count),
         polyphase_(channels_, setup.get("taps"), setup.get<bool>("real")),
         unwrapped_(polyphase_.span() + kLineParts),
-        calibration_(static_cast<std::uint16_t>(known_as(setup)), gain_channels(setup)),
+        kept_{channels_, zoom_.first, static_cast<std::size_t>(setup.get("taps")), setup.get<bool>("real")},
+        calibration_(static_cast<std::uint16_t>(known_as(setup)), order_grid(setup).channels,
+                     has_foreign_orders(setup) ? kUnsetGain : Phasor{}),
         schedule_(setup),
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
     if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0) flagger_.emplace(zoom_.count, sigmas);
-    for (const Correction& correction : initial_corrections(setup)) calibration_.apply(correction);
+    Calibration own(0, gain_channels(setup));
+    for (const Correction& correction : initial_corrections(setup))
+      (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
+    if (!own.bandpass().empty()) own_bandpass_.resize(zoom_.count);
+    overlay(own.bandpass(), kept_, own_bandpass_);
     const LoggedOrders earlier = orders_of(setup);
     catch_up(calibration_, earlier);
     catch_up(schedule_, earlier);
@@ -226,7 +237,8 @@ class FilterBank : public Stage {
   // Of the samples up to `end` in the ring. Returns false if there is no good data.
   bool channelise(Round round, std::size_t end, const Correction& correction, const Scan& scan, std::span<Cell> cells) {
     const double seconds = sampled_at(round);
-    if (scan.intent == Intent::idle || seconds > observation_.lasts_seconds()) return false;
+    if (scan.intent == Intent::idle || schedule_.has_moved_on(round) || seconds > observation_.lasts_seconds())
+      return false;
 
     const Orders orders{scan.centre, calibration_.changes()};
     if (!aimed_ || aimed_->orders != orders || round - aimed_->first >= kAimsAtOnce * cell_rounds_)
@@ -259,18 +271,15 @@ class FilterBank : public Stage {
     return polyphase_.first_channel() + static_cast<double>(zoom_.first) / static_cast<double>(channels_);
   }
 
-  // That of the nearest channel in the bandpass, which must not be empty.
-  Phasor bandpass_at(std::size_t channel) const {
-    const std::span<const Phasor> bandpass = calibration_.bandpass();
-    const std::size_t nearest =
-        ((zoom_.first + channel) * bandpass.size() + channels_ / 2) >> std::countr_zero(channels_);
-    return bandpass[std::min(nearest, bandpass.size() - 1)];
-  }
-
   // For the cell that ends with round `first`, and the next few. Each channel's gain waits for the last one's, so
   // several cells' take hardly longer than one's.
   void aim(Round first, const Orders& orders, const Correction& correction) {
     const bool is_same_field = aimed_ && aimed_->orders.centre == orders.centre;
+    if (!aimed_ || aimed_->orders.corrections != orders.corrections) {
+      bandpass_ = own_bandpass_;
+      if (!calibration_.bandpass().empty()) bandpass_.resize(zoom_.count);
+      overlay(calibration_.bandpass(), kept_, bandpass_);
+    }
     aimed_ = {orders, is_same_field ? aimed_->field : unit_vector(orders.centre), first};
     Phasors gains;
     Phasors slopes;
@@ -287,14 +296,14 @@ class FilterBank : public Stage {
       gains.set(cell, Phasor{correction.gain, 0} * phasor(turns - remainder * first_channel()));
       slopes.set(cell, phasor(-remainder / static_cast<double>(channels_)));
     }
-    calibration_.bandpass().empty() ? set_gains<true>(gains, slopes) : set_gains<false>(gains, slopes);
+    bandpass_.empty() ? set_gains<true>(gains, slopes) : set_gains<false>(gains, slopes);
   }
 
   template <bool kFlat>
   void set_gains(Phasors gains, Phasors slopes) {
     const std::size_t count = zoom_.count;
     for (std::size_t channel = 0; channel < count; ++channel, gains = gains.times(slopes)) {
-      const Phasors all = kFlat ? gains : gains.times(bandpass_at(channel));
+      const Phasors all = kFlat ? gains : gains.times(bandpass_[channel]);
       for (std::size_t cell = 0; cell < kAimsAtOnce; ++cell) gains_[cell * count + channel] = narrowed(all.at(cell));
     }
   }
@@ -315,8 +324,8 @@ class FilterBank : public Stage {
   }
 
   void flag_masked_channels(std::span<Cell> cells) const {
-    for (std::size_t channel = 0; channel < cells.size() && !calibration_.bandpass().empty(); ++channel) {
-      if (const Phasor gain = bandpass_at(channel); gain.re == 0 && gain.im == 0) cells[channel].fill(kFlagged);
+    for (std::size_t channel = 0; channel < bandpass_.size(); ++channel) {
+      if (is_mask(bandpass_[channel])) cells[channel].fill(kFlagged);
     }
   }
 
@@ -337,6 +346,9 @@ class FilterBank : public Stage {
   std::optional<Aims> aimed_;
   std::array<const std::byte*, 160> lines_ = {};
   std::span<const std::byte* const> upcoming_;  // Of those.
+  const Channels kept_;
+  std::vector<Phasor> own_bandpass_;  // What lies beneath foreign orders. Both are by kept channel, or empty if flat.
+  std::vector<Phasor> bandpass_;      // As last aimed.
 
   Calibration calibration_;
   Schedule schedule_;

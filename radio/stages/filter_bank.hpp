@@ -3,6 +3,7 @@
 
 #include "radio/stages/cells.hpp"
 #include "radio/stages/correction.hpp"
+#include "radio/stages/schedule.hpp"
 
 namespace tidelock::radio {
 
@@ -14,6 +15,11 @@ inline std::size_t gain_channels(const Setup& setup) {
   const std::size_t given = value_or<std::int64_t>(setup, "gain_channels", 0);
   require(given == 0 || std::has_single_bit(given), "make gain_channels a power of two");
   return given != 0 ? given : transform_channels(setup);
+}
+
+inline OrderGrid order_grid(const Setup& setup) {
+  return given_order_grid(setup).value_or(
+      OrderGrid{gain_channels(setup), scan_step(setup), static_cast<Round>(setup.get("integration"))});
 }
 
 inline std::vector<Correction> bandpass_of(const Setup& setup) {

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "cli/common/any_cluster.hpp"
+#include "cli/common/guest_flags.hpp"
 #include "cli/common/handover.hpp"
 #include "cli/common/watch_run.hpp"
 #include "client/audit_verdict.hpp"
@@ -80,8 +81,10 @@ void use_own_code(Graph& graph, bool was_handed_over) {
   // What a handover has put into them is not in the file.
   for (NodeId node = 0; was_handed_over && node < before.size(); ++node) {
     for (const Handover* handover : Handover::all()) {
-      if (const auto old = before[node].params.find(handover->parameter); old != before[node].params.end())
-        graph.nodes[node].params[old->first] = old->second;
+      for (const std::string& parameter : handover->parameters) {
+        if (const auto old = before[node].params.find(parameter); old != before[node].params.end())
+          graph.nodes[node].params[old->first] = old->second;
+      }
     }
   }
 }
@@ -128,6 +131,7 @@ class Rerunner {
           options.graph_text.empty() ? load_graph(options.graph) : load_graph(options.graph_text, options.graph);
       fits = differs_only_in_code(original_.graph, session.view().plan().options.rerun.has_value(), loaded);
       graph_ = std::move(loaded.graph);
+      for (const Instrument* instrument : Instrument::all()) instrument->check_host(graph_, original_.graph);
       if (fits && !options.other_code) keep_built_in_code(original_.graph, graph_);
     }
     if (graph_.outputs.empty()) {

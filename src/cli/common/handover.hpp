@@ -15,7 +15,8 @@ struct Handover {
   using IsNeeded = bool (*)(const Graph& graph);
   using HandOver = void (*)(const Graph& source, Round cut, const StateOf& state_of, Graph& graph);  // Throws BadInput.
 
-  Handover(IsNeeded needed, HandOver hand, const char* into) : is_needed(needed), hand_over(hand), parameter(into) {
+  Handover(IsNeeded needed, HandOver hand, std::vector<std::string> into)
+      : is_needed(needed), hand_over(hand), parameters(std::move(into)) {
     all().push_back(this);
   }
   static std::vector<const Handover*>& all() {
@@ -25,7 +26,8 @@ struct Handover {
 
   IsNeeded is_needed;
   HandOver hand_over;
-  const char* parameter;  // Of built-in stages: the list of integers that it fills in. The graph's text lacks that.
+  // Of built-in stages: the lists of integers that it fills in. The graph's text lacks those.
+  std::vector<std::string> parameters;
 };
 
 }  // namespace tidelock::cli

@@ -41,7 +41,9 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::stri
     throw Failure("cannot fetch the plan of run " + options.like);
   Graph graph = session.graph();
   for (const Handover* handover : Handover::all()) {
-    if (old.rerun) read_list_again(graph, handover->parameter);  // That was the state of the run that it repeats.
+    for (const std::string& parameter : handover->parameters) {
+      if (old.rerun) read_list_again(graph, parameter);  // That was the state of the run that it repeats.
+    }
   }
   if (start_time_of(graph)) {
     fmt::print(stderr,

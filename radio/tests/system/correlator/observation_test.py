@@ -86,7 +86,7 @@ class Observation(unittest.TestCase):
         def correction(antenna, r):
             gain = 1.5 * np.exp(1j * np.radians(40)) if antenna == 1 and r >= 250 else 1
             if antenna == 0 and r >= 1500:
-                return gain, -2e-6
+                return gain, -2e-6 + 1e-9 * (r - 1500) / 1000
             return gain, 7.3e-6 + 1e-9 * (r - 1300) / 1000 if r >= 1300 else 0
 
         records = self.array.read(tidelock("read", "--dir", self.dir, "visibilities"), INTEGRATIONS)
