@@ -6,7 +6,13 @@
 #include <pcap/pcap.h>
 #include <sys/mman.h>
 
+#include <condition_variable>
+#include <deque>
 #include <filesystem>
+#include <mutex>
+#include <utility>
+
+#include "linux/os/thread.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -40,7 +46,85 @@ radio::LinkLayer layer_of(int type) {
   }
 }
 
+struct Record {
+  ByteView bytes;
+  Time captured{};
+};
+
+std::optional<Record> read_record(pcap* file, const std::string& path) {
+  static const auto next_packet = LIBPCAP(pcap_next_ex);
+  pcap_pkthdr* header = nullptr;
+  const u_char* bytes = nullptr;
+  const int result = next_packet(file, &header, &bytes);
+  if (result == PCAP_ERROR_BREAK) return {};
+  if (result != 1) throw BadInput(fmt::format("{} is damaged: {}", path, LIBPCAP(pcap_geterr)(file)));
+  return Record{std::as_bytes(std::span(bytes, header->caplen)),
+                std::chrono::seconds(header->ts.tv_sec & 0xFFFFFFFF) + std::chrono::microseconds(header->ts.tv_usec)};
+}
+
 }  // namespace
+
+// libpcap can only block on a pipe. So that is read by a thread, and the loop goes on logging and hearing signals.
+class Capture::ReadAhead {
+ public:
+  void fill(pcap* file, const std::string& path) {
+    std::exception_ptr damage;
+    try {
+      while (const auto record = read_record(file, path)) {
+        Copy copy{{record->bytes.begin(), record->bytes.end()}, record->captured};
+        std::unique_lock lock(mutex_);
+        has_room_.wait(lock, [&] { return bytes_ < kMostBytes || has_ended_; });
+        if (has_ended_) return;
+        bytes_ += sizeof(Copy) + copy.bytes.size();
+        filled_.push_back(std::move(copy));
+      }
+    } catch (const BadInput&) {
+      damage = std::current_exception();
+    }
+    end(damage);
+  }
+
+  void end(std::exception_ptr damage) {
+    const std::scoped_lock lock(mutex_);
+    if (!std::exchange(has_ended_, true)) damage_ = std::move(damage);
+    has_room_.notify_one();
+  }
+
+  bool is_ready() {
+    if (!taken_.empty()) return true;
+    const std::scoped_lock lock(mutex_);
+    taken_.swap(filled_);
+    bytes_ = 0;
+    has_room_.notify_one();
+    return !taken_.empty() || has_ended_;
+  }
+
+  std::optional<Record> next() {
+    TL_ASSERT(is_ready());
+    if (taken_.empty() && damage_) std::rethrow_exception(damage_);
+    if (taken_.empty()) return {};
+    current_ = std::move(taken_.front());
+    taken_.pop_front();
+    return Record{current_.bytes, current_.captured};
+  }
+
+ private:
+  static constexpr std::size_t kMostBytes = 8 * kMiB;
+
+  struct Copy {
+    std::vector<std::byte> bytes;
+    Time captured{};
+  };
+
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::deque<Copy> filled_;
+  std::size_t bytes_ = 0;
+  bool has_ended_ = false;
+  std::exception_ptr damage_;
+  std::deque<Copy> taken_;  // These two are the loop's own.
+  Copy current_;
+};
 
 CaptureFile::CaptureFile(const std::string& name) : name_(name), path_(name == "-" ? "/dev/stdin" : name) {
   if (!can_be_read_twice()) path_ = name;
@@ -69,22 +153,28 @@ bool CaptureFile::spool() {
 Capture::Capture(const CaptureFile& file)
     : path_(file.name()),
       file_(open_capture(file), LIBPCAP(pcap_close)),
-      layer_(layer_of(LIBPCAP(pcap_datalink)(file_.get()))) {}
+      layer_(layer_of(LIBPCAP(pcap_datalink)(file_.get()))) {
+  if (file.can_be_read_twice()) return;
+  ahead_ = std::make_shared<ReadAhead>();
+  // Detached, since it may be waiting for input that never comes.
+  start_thread("capture", [ahead = ahead_, pipe = file_, path = path_] { ahead->fill(pipe.get(), path); }).detach();
+}
+
+Capture::~Capture() { close_pipe(); }
+
+bool Capture::close_pipe() {
+  if (ahead_) ahead_->end({});
+  return ahead_ != nullptr;
+}
+
+bool Capture::is_ready() { return !ahead_ || ahead_->is_ready(); }
 
 std::optional<radio::Datagram> Capture::next(radio::Tally& tally) {
-  static const auto next_packet = LIBPCAP(pcap_next_ex);
-  for (;;) {
-    pcap_pkthdr* header = nullptr;
-    const u_char* bytes = nullptr;
-    const int result = next_packet(file_.get(), &header, &bytes);
-    if (result == PCAP_ERROR_BREAK) return {};
-    if (result != 1) throw BadInput(fmt::format("{} is damaged: {}", path_, LIBPCAP(pcap_geterr)(file_.get())));
-    auto datagram = radio::datagram_in(layer_, std::as_bytes(std::span(bytes, header->caplen)), tally);
-    if (!datagram) continue;
-    datagram->arrival =
-        std::chrono::seconds(header->ts.tv_sec & 0xFFFFFFFF) + std::chrono::microseconds(header->ts.tv_usec);
-    return datagram;
-  }
+  const auto record = ahead_ ? ahead_->next() : read_record(file_.get(), path_);
+  has_ended_ = !record;
+  auto datagram = record ? radio::datagram_in(layer_, record->bytes, tally) : std::nullopt;
+  if (datagram) datagram->arrival = record->captured;
+  return datagram;
 }
 
 }  // namespace tidelock::cli

@@ -30,13 +30,23 @@ class CaptureFile {
 class Capture {
  public:
   explicit Capture(const CaptureFile& file);
-  // Good until the next call. Nothing at the end.
+  ~Capture();
+  // Reads no more of a pipe, which then ends with what has been read. False if it is no pipe.
+  bool close_pipe();
+  // Whether next() can answer without waiting for a pipe.
+  bool is_ready();
+  // Good until the next call. Nothing for a packet that is no datagram, or at the end.
   std::optional<radio::Datagram> next(radio::Tally& tally);
+  bool has_ended() const { return has_ended_; }
 
  private:
+  class ReadAhead;
+
   std::string path_;
-  std::unique_ptr<pcap, void (*)(pcap*)> file_;
+  std::shared_ptr<pcap> file_;
   radio::LinkLayer layer_;
+  std::shared_ptr<ReadAhead> ahead_;  // Of a pipe.
+  bool has_ended_ = false;
 };
 
 }  // namespace tidelock::cli

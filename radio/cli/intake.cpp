@@ -43,6 +43,7 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [this] {
       if (std::exchange(interrupted_, true)) throw Failure("interrupted twice; what was held is lost");
+      if (capture_ && capture_->close_pipe()) return;  // What has been read of that is nowhere else.
       end();  // A gap that is still open is not flagged, since another receiver may have its samples.
     });
   }
@@ -61,9 +62,9 @@ void Intake::survey() {
   bool is_over = false;
   if (listeners_) listeners_->read(*loop_, loop_->now(), std::bind_front(&Survey::take, &*survey_));
   try {
-    for (int packets = 0; capture_ && !is_over && packets < kMostCapturedInATurn; ++packets) {
-      const auto datagram = capture_->next(survey_->tally);
-      datagram ? survey_->take(*datagram) : void(is_over = true);
+    for (int packets = 0; capture_ && !is_over && packets < kMostCapturedInATurn && capture_->is_ready(); ++packets) {
+      if (const auto datagram = capture_->next(survey_->tally)) survey_->take(*datagram);
+      is_over = capture_->has_ended();
     }
   } catch (const BadInput&) {
     is_over = true;  // The receiver comes to the same place, and has taken what is before it by then.
@@ -125,10 +126,10 @@ void Intake::read_capture() {
   try {
     // One that can add nothing is read all the same, to see whether the feed has it.
     for (int packets = 0; !receiver_->sequencer().done() || adds_nothing_; ++packets) {
-      if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || packets == kMostCapturedInATurn) return;
-      const auto datagram = capture_->next(receiver_->tally());
-      if (!datagram) break;
-      receiver_->take(*datagram);
+      if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || is_busy_()) return;
+      if (packets == kMostCapturedInATurn || !capture_->is_ready()) return;
+      if (const auto datagram = capture_->next(receiver_->tally())) receiver_->take(*datagram);
+      if (capture_->has_ended()) break;
     }
   } catch (const BadInput& error) {
     damage_ = error.what();
@@ -138,8 +139,9 @@ void Intake::read_capture() {
   } catch (const BadInput& error) {
     if (damage_.empty()) damage_ = error.what();
   }
-  if (damage_.empty() && (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
-    const Round until = flags_.vdif.options.until.value_or(radio::divide_up(backlog.end(), backlog.round_bytes()));
+  if (damage_.empty() && !interrupted_ && (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
+    const Round last = radio::divide_up(backlog.end(), backlog.round_bytes());
+    const Round until = flags_.vdif.options.until.value_or(last < open_below_ ? backlog.ready() : last);
     backlog.flag_up_to(radio::position_of_round(until, backlog.round_bytes()));
   }
   end();

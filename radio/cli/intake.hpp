@@ -19,6 +19,10 @@ class Intake {
   // from the loop and before the receiver has been given any packet, if it is not clear which stream is meant.
   void start(EventLoop& loop, radio::Receiver& receiver);
   radio::Position reached() const { return survey_ ? survey_->reached : receiver_->sequencer().reached(); }
+  // A capture is read no further while this holds.
+  void pause_while(std::function<bool()> is_busy) { is_busy_ = std::move(is_busy); }
+  // The next file may have the rest of a capture's last round, if that ends below this one. So it is left unfinished.
+  void leave_open_below(Round round) { open_below_ = round; }
   bool ended() const { return ended_; }
   bool interrupted() const { return interrupted_; }
 
@@ -58,6 +62,8 @@ class Intake {
   std::vector<Watch> watches_;  // None while packets are flowing, and are read by the clock.
   Duration gathering_{};
   std::optional<Ticker> ticker_;
+  std::function<bool()> is_busy_ = [] { return false; };
+  Round open_below_ = 0;
   bool ended_ = false;
   bool adds_nothing_ = false;  // The feed was at `--until` from the start.
   bool interrupted_ = false;

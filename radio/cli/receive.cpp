@@ -9,6 +9,7 @@
 #include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
 #include "radio/correlator/correlator.hpp"
+#include "radio/packets/comparer.hpp"
 #include "radio/packets/forwarder.hpp"
 
 namespace tidelock::cli {
@@ -89,33 +90,28 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
   const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
   const Plan& plan = view.plan();
   const double submitted_s = seconds(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
-  // A start from long before the run was submitted is more likely a mistake.
-  if (stream.start && (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > submitted_s))
-    expect(0, static_cast<double>(*stream.start));
+  if (stream.start) expect(0, static_cast<double>(*stream.start));
   if (from > 0) expect(0, submitted_s), expect(0, seconds(plan.submitted_at));
   if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
   if (layout.last_written && !layout.sealed.empty())
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));
 }
 
-// A capture of rounds that the feed has may have come too late, after they were flagged.
-void check_repeats(ClientSession& session, LogId log, std::array<radio::Position, 2> places, Round end,
-                   const std::string& capture) {
-  const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
-  for (const radio::Position place : places) {
-    const Round round = place / frame_bytes;
-    std::optional<bool> is_flag;
-    LogReader reader(session.view().access(), log);
-    reader.note_committed(end);
-    reader.read({round, round + 1}, [&](const Frames& frames) {
-      is_flag = frames.end() == round + 1 && frames.at(round)[place % frame_bytes] == radio::kFlagByte;
-      session.loop().stop();
-    });
-    session.run_until([&] { return is_flag || !session.view().plan().under_way(); }, 30s);
-    if (is_flag == true)
-      throw Failure(fmt::format("{} has samples for round {}, but the feed has flags there, which cannot be changed",
-                                capture, round));
+// Throws Failure unless the feed has every sample of a capture that has been read to its end.
+void vouch_for(const std::string& capture, radio::Receiver& receiver, const radio::Comparer& comparer, Round run_end) {
+  if (const std::string shortfall = comparer.shortfall(); !shortfall.empty()) throw Failure(capture + " " + shortfall);
+  if (const RoundSet& late = receiver.sequencer().too_late(); !late.empty()) {
+    throw Failure(
+        fmt::format("{} is out of order: packets of {} rounds, from round {} on, came after they had been "
+                    "flagged; put its parts in order, or raise --patience",
+                    capture, late.count(), late.runs().front().first));
   }
+  const radio::Backlog& backlog = receiver.backlog();
+  if (backlog.end() % backlog.round_bytes() == 0 || backlog.bytes() == 0 || backlog.ready() >= run_end) return;
+  throw Failure(
+      fmt::format("{} ends within round {}, which is not logged since the next file may have the rest; give "
+                  "the files as one capture, or, if this is the last, give it again with --until {}",
+                  capture, backlog.ready(), backlog.ready() + 1));
 }
 
 int receive(const Options& options) {
@@ -169,8 +165,18 @@ int receive(const Options& options) {
   };
   if (SourceEnvironment::of_this_process() != nullptr)
     teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(), tell_place(); });
+  // A source has no next file, and nobody to read its exit code.
+  const bool vouches = reads_capture && !teller;
+  radio::Comparer comparer(session.view(), log);
+  if (vouches) {
+    receiver->backlog().on_passed_over = std::bind_front(&radio::Comparer::add, &comparer);
+    intake.pause_while([&] { return comparer.is_full(); });
+    intake.leave_open_below(session.view().plan().options.rounds);
+  }
   intake.start(session.loop(), *receiver);
-  const auto is_all_logged = [&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); };
+  const auto is_all_logged = [&] {
+    return intake.ended() && forwarder.acked() >= receiver->backlog().ready() && comparer.is_idle();
+  };
   run_until(is_all_logged, [&] { progress.print(); });
   progress.print();
   tell_place();
@@ -182,8 +188,7 @@ int receive(const Options& options) {
   if (reads_capture && is_cut_short)
     throw Failure(fmt::format("it was stopped before all of {} was logged; round {} is the next", options.packets.pcap,
                               forwarder.acked()));
-  if (const auto places = receiver->sequencer().repeated(); places && reads_capture && receiver->tally().taken == 0)
-    check_repeats(session, log, *places, *from, options.packets.pcap);
+  if (vouches) vouch_for(options.packets.pcap, *receiver, comparer, plan.options.rounds);
   return 0;
 }
 

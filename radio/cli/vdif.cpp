@@ -50,8 +50,12 @@ FeedFormat::Open define_feed(CLI::App& app) {
   const auto flags = std::make_shared<VdifFlags>();
   auto* chosen = app.add_flag("--vdif")->description("Standard input is VDIF, whose time stamps decide the rounds");
   for (CLI::Option* option : flags->add_to(app)) option->needs(chosen);
-  return [flags, chosen](const auto& graph, Round from, std::size_t frame_bytes) -> std::unique_ptr<Decoder> {
-    return *chosen ? std::make_unique<VdifPipe>(flags->resolve(graph(), from, frame_bytes)) : nullptr;
+  return [flags, chosen](const auto& graph, Rounds wanted, std::size_t frame_bytes) -> std::unique_ptr<Decoder> {
+    if (!*chosen) return nullptr;
+    radio::VdifOptions options = flags->resolve(graph(), wanted.first, frame_bytes);
+    // A source has no next file, and nobody to read its exit code.
+    if (SourceEnvironment::of_this_process() == nullptr) options.vouches_below = wanted.end;
+    return std::make_unique<VdifPipe>(options);
   };
 }
 

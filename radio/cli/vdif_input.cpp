@@ -31,6 +31,7 @@ void convert_standard_input(const radio::VdifOptions& options, int output) {
   if (counts.clipped > 0)
     fmt::print(stderr, "{} frames were flagged since the digitiser clipped too many of their values\n", counts.clipped);
   if (!converter.advice().empty()) fmt::print(stderr, "{}\n", converter.advice());
+  converter.vouch();
 }
 
 VdifPipe::VdifPipe(radio::VdifOptions options) {

@@ -36,10 +36,20 @@ bool Backlog::append(Buffer values) {
   end_ = stretch.end();
   recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
   heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);
+  if (stretch.position < begin_) on_passed_over(stretch.position, stretch.values.slice(0, begin_ - stretch.position));
   if (end_ <= begin_) return true;
-  if (bytes_ - std::min(bytes_, extra_bytes_) >= most_bytes_) return dropped_end_ = end_, false;
+  if (is_full()) return dropped_end_ = end_, false;
   bytes_ += stretch.values.size();
   stretches_.push_back(std::move(stretch));
+  return true;
+}
+
+bool Backlog::withdraw(Position position, Position packets) {
+  const auto stretch = std::ranges::lower_bound(stretches_, position, {}, &Stretch::position);
+  if (stretch == stretches_.end() || stretch->position != position) return false;
+  if (end_ - position > packets * (stretch->end() - position)) return false;
+  bytes_ -= stretch->values.size();
+  stretches_.erase(stretch);
   return true;
 }
 
@@ -89,7 +99,7 @@ RoundSet Backlog::lacking(Rounds rounds) const {
 
 void Backlog::mend(Round first, const Buffer& frames, const RoundSet& lacking) {
   const Rounds rounds = Rounds{first, first + frames.size() / round_bytes_}.within({first_kept(), ready()});
-  if (rounds.empty() || bytes_ >= most_bytes_) return;
+  if (rounds.empty() || is_full()) return;
   const std::size_t skipped = (rounds.first - first) * round_bytes_;
   const Buffer own = this->frames(rounds.first, rounds.count());
   const RoundSet gaps = this->lacking(rounds);
@@ -108,6 +118,13 @@ void Backlog::mend(Round first, const Buffer& frames, const RoundSet& lacking) {
     stretches_.insert(std::ranges::upper_bound(stretches_, position, {}, &Stretch::position), {position, part(bytes)});
     bytes_ += bytes.count();
   }
+}
+
+void Backlog::pass_over(Round round) {
+  const Position end = position_of_round(round, round_bytes_);
+  for (auto stretch = stretches_.begin(); stretch != stretches_.end() && stretch->position < end; ++stretch)
+    on_passed_over(stretch->position, stretch->values.slice(0, end - stretch->position));
+  forget_before(round);
 }
 
 void Backlog::forget_before(Round round) {

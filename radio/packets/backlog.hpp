@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "core/round_set.hpp"
 #include "radio/packets/datagram.hpp"
@@ -35,12 +36,14 @@ class Backlog {
   bool lacks_dropped_samples() const { return dropped_end_ > begin_; }  // For want of room, of rounds that it keeps.
   bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
 
-  // For a burst. The room is taken back as that is logged.
-  void make_room(std::size_t bytes) { extra_bytes_ = bytes; }
+  // What it has now, up to so much, does not count against its limit. The room is taken back as that is logged.
+  void make_room(std::size_t bytes) { extra_bytes_ = std::min(bytes, bytes_); }
   void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);
+  // Flags the samples that were appended there, if fewer than so many packets have followed them.
+  bool withdraw(Position position, Position packets);
   Buffers parts(Round first, Round count) const;  // Of those frames, with no copy.
   Buffer frames(Round first, Round count) const { return Buffer::join(parts(first, count)); }
   RoundSet flagged(Rounds rounds) const;  // Those of them that lack any samples.
@@ -50,6 +53,11 @@ class Backlog {
   void mend(Round first, const Buffer& frames, const RoundSet& lacking);
   Round first_kept() const { return begin_ / round_bytes_; }
   void forget_before(Round round);
+  // The same, for rounds that others have logged.
+  void pass_over(Round round);
+
+  // Is given the samples that are left out since others have logged their rounds.
+  std::function<void(Position, Buffer)> on_passed_over = [](Position, const Buffer&) {};
 
  private:
   struct Stretch {
@@ -57,6 +65,8 @@ class Backlog {
     Buffer values;
     Position end() const { return position + static_cast<Position>(values.size()); }
   };
+
+  bool is_full() const { return bytes_ - std::min(bytes_, extra_bytes_) >= most_bytes_; }
 
   std::size_t round_bytes_;
   std::size_t most_bytes_;

@@ -1,5 +1,7 @@
 #include "radio/packets/forwarder.hpp"
 
+#include "log/frame_joiner.hpp"
+
 namespace tidelock::radio {
 namespace {
 
@@ -9,16 +11,14 @@ constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
+constexpr Duration kLongestPause = 60s;     // Of the last head. A dead one holds the whole graph up for as long.
 constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
+constexpr Duration kFlagsLookedAt = 2s;
 constexpr int kLooksAtFlags = 8;      // In a row, since a digitiser sends flags too.
 constexpr Round kRoundsForASign = 4;  // So that the stream gains on the log, however long a round is.
-
-bool is_all_flags(ByteView frame) {
-  return std::ranges::all_of(frame, [](std::byte value) { return value == kFlagByte; });
-}
 
 }  // namespace
 
@@ -34,6 +34,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_a
     : view_(view),
       log_(log),
       is_attended_(is_attended),
+      sequence_(receiver.sequence()),
       backlog_(receiver.backlog()),
       acked_(backlog_.ready()),
       heard_end_(backlog_.end()),
@@ -105,13 +106,15 @@ void Forwarder::watch_backlog() {
 }
 
 // No head moves without etcd, so the wait for a standby goes on until that is back, or half the hold is used.
-void Forwarder::watch_store() {
+void Forwarder::watch_cluster() {
   const bool waits = !outages_seen_.empty() || (backlog_.is_lossy() && !gaps_.empty());
-  if (!waits || client_->stands_by() || !view_.plan().standbys.contains(log_)) return void(waiting_since_ = kNever);
+  if (!waits || client_->stands_by() || !has_others()) return void(waiting_since_ = kNever);
   const Time now = view_.loop().now();
   waiting_since_ = std::min(waiting_since_, now);
   const bool is_fresh = view_.read_since(now - kStorePatience / 2) || view_.read_since(now - kStorePatience);
   if (!is_fresh && now - waiting_since_ > kStorePatience) store_was_silent_at_ = now;
+  const MachineId reserve = view_.plan().reserve_of(log_);
+  if (reserve != kNoMachine && !view_.plan().machines[reserve].up) reserve_was_down_at_ = now;
 }
 
 bool Forwarder::awaits_store() const {
@@ -119,39 +122,47 @@ bool Forwarder::awaits_store() const {
 }
 
 // Each is waited for from when it was seen, so the waits do not add up. A receiver that is losing packets waits even
-// at one that is settled, so that the head goes elsewhere.
+// at one that the standby has filled, so that the head goes there, but not until the standby runs out of room.
 Round Forwarder::first_awaited_gap() const {
-  if (!view_.plan().standbys.contains(log_)) return kForever;
+  if (!has_others()) return kForever;
   const Time since = view_.loop().now() - kHandOverTime;
   const auto gap = std::ranges::find_if(gaps_, [&](const Gap& each) {
     if (each.rounds.first < client_->end()) return false;
     const bool is_recent = each.seen_at >= since || awaits_store();
-    if (is_recent && backlog_.is_lossy()) return true;
-    return each.is_asked_for && (is_recent || stood_by_at_ >= since) && !mender_.is_settled(each.rounds);
+    if (!mender_.is_settled(each.rounds))
+      return each.is_asked_for ? is_recent || stood_by_at_ >= since : is_recent && backlog_.is_lossy();
+    return is_recent && backlog_.is_lossy() && !backlog_.is_half_full() && backlog_.flagged(each.rounds).empty();
   });
   return gap != gaps_.end() ? gap->rounds.first : kForever;
 }
 
 bool Forwarder::awaits_standby(Rounds outage) const {
   const auto seen = outages_seen_.find(outage.end);
-  return view_.plan().standbys.contains(log_) &&
-         (seen == outages_seen_.end() || awaits_store() || view_.loop().now() - seen->second < kHandOverTime);
+  if (!has_others()) return false;
+  if (seen == outages_seen_.end() || awaits_store()) return true;
+  const Time now = view_.loop().now();
+  const bool may_wake = now - reserve_was_down_at_ < 2 * kHandOverTime &&
+                        backlog_.ready() - outage.first < rounds_in(sequence_.hold + kHandOverTime);
+  return now - seen->second < kHandOverTime + (may_wake ? std::min(sequence_.hold, kLongestPause) : 0s);
 }
 
 void Forwarder::send() {
   mender_.tick();
   watch_backlog();
-  watch_store();
+  watch_cluster();
+  const Round seasoned = std::exchange(seasoned_, backlog_.ready());
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
-  const Round end = std::min({backlog_.ready(), next_outage().value_or(Rounds{kForever}).first, first_awaited_gap()});
+  const Round awaited = std::min(next_outage().value_or(Rounds{kForever}).first, first_awaited_gap());
+  if (awaited <= client_->end() && client_->acked() == client_->end())
+    backlog_.make_room(rounds_in(sequence_.hold + 2 * kHandOverTime) * backlog_.round_bytes());
+  const Round end = std::min(seasoned, awaited);
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());
     client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));
     client_->push_parts(backlog_.parts(client_->end(), count));
   }
-  if ((client_->end() < backlog_.ready() || is_behind_log()) && view_.loop().now() - found_at_ > kCatchUpPeriod)
-    catch_up();
+  if ((client_->end() < seasoned || is_behind_log()) && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
 }
 
 // A log that stands still while packets come may be about to move here.
@@ -176,6 +187,7 @@ void Forwarder::catch_up() {
     const bool still = std::exchange(found_, end) == end && prompt;
     if (client_->stands_by()) return note_acked(end);
     if (lacks_end_ || end > client_->end()) {
+      backlog_.pass_over(end);
       note_acked(end);
       open();
     }
@@ -200,7 +212,7 @@ void Forwarder::show_life(Round log_end) {
   reader_.note_committed(log_end);
   reader_.read({*sound, *sound + 1}, [this, sound = *sound, log_end](const Frames& frames) {
     const bool is_kept = frames.end() == sound + 1;
-    if (is_kept && !is_all_flags(frames.at(sound))) return void(flags_seen_ = 0);
+    if (is_kept && !is_flagged(frames.at(sound))) return void(flags_seen_ = 0);
     add_to_flags(log_end);
   });
 }
@@ -208,7 +220,7 @@ void Forwarder::show_life(Round log_end) {
 void Forwarder::add_to_flags(Round log_end) {
   reader_.read({log_end - 1, log_end}, [this, log_end](const Frames& last) {
     if (last.end() != log_end) return;
-    flags_seen_ = is_all_flags(last.at(log_end - 1)) ? flags_seen_ + 1 : 0;
+    flags_seen_ = is_flagged(last.at(log_end - 1)) ? flags_seen_ + 1 : 0;
     if (flags_seen_ < kLooksAtFlags || lacks_end_ || client_->stands_by()) return;
     if (client_->end() != log_end || client_->room() == 0 || backlog_.ready() >= log_end) return;
     client_->flag(RoundSet().missing({log_end, log_end + 1}));
@@ -216,14 +228,29 @@ void Forwarder::add_to_flags(Round log_end) {
   });
 }
 
-// A writer that is logging flags is not waited for, or it would run on past the outage and flag true samples.
+// Whoever has logged a part of the outage may have the rest, and be only held up. But the attendant is not waited for,
+// or it would run on past the outage and flag true samples.
 void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_still) {
-  if (log_is_still && !awaits_standby(outage)) conceded_ = outage.end;
-  if (log_is_still || log_end == outage.first || reader_.busy()) return;
+  const bool is_shared = log_end > outage.first;
+  const Duration patience = is_shared ? std::max(sequence_.hold / 2, kHandOverTime) : 0s;
+  if (log_is_still && view_.loop().now() - grew_at_ >= patience && !awaits_standby(outage)) conceded_ = outage.end;
+  if (!is_shared || reader_.busy() || !(is_attended_ || (log_is_still && !awaits_standby(outage)))) return;
+  const Round count = std::min(log_end - outage.first, rounds_in(kFlagsLookedAt));
   reader_.note_committed(log_end);
-  reader_.read({log_end - 1, log_end}, [this, outage, log_end](const Frames& last) {
-    if (last.end() == log_end && is_all_flags(last.at(log_end - 1))) conceded_ = std::max(conceded_, outage.end);
+  concede_if_only_flags(outage, {log_end - count, log_end}, divide_up(count, kLooksAtFlags));
+}
+
+// One look would not do, since a receiver logs flags too.
+void Forwarder::concede_if_only_flags(Rounds outage, Rounds logged, Round step) {
+  if (logged.empty()) return void(conceded_ = std::max(conceded_, outage.end));
+  reader_.read({logged.end - 1, logged.end}, [this, outage, logged, step](const Frames& last) {
+    if (last.end() != logged.end || is_flagged(last.at(logged.end - 1)))
+      concede_if_only_flags(outage, {logged.first, logged.end - std::min(step, logged.count())}, step);
   });
+}
+
+Round Forwarder::rounds_in(Duration time) const {
+  return static_cast<Round>(sequence_.bytes_per_s * to_seconds(time) / static_cast<double>(backlog_.round_bytes())) + 1;
 }
 
 }  // namespace tidelock::radio

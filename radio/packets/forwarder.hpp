@@ -5,11 +5,12 @@
 // writer goes on from the log's end. So when one dies the other has nothing to notice, and nothing to take over.
 //
 // But one that has just started, or has been cut off, must not put flags where another has the samples and is only
-// behind. So before it flags an outage, it waits until the log has stopped growing, or grows only by flags.
+// behind. So before it flags an outage, it waits until the log has stopped gaining samples.
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
 // machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
-// or any gap while it is losing packets. For a lone gap it asks the standby; see mender.hpp.
+// or a gap of its own while it is losing packets. For a lone gap it asks the standby; see mender.hpp. The last head may
+// only have paused, and is waited for as long as its receiver can hold samples. No such wait uses up this one's hold.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -50,7 +51,8 @@ class Forwarder {
   };
 
   Round first_awaited_gap() const;
-  void watch_store();
+  bool has_others() const { return view_.plan().standbys.contains(log_) || view_.plan().reserves.contains(log_); }
+  void watch_cluster();
   bool awaits_store() const;
   void open();
   void watch_backlog();
@@ -62,12 +64,15 @@ class Forwarder {
   void show_life(Round log_end);
   void add_to_flags(Round log_end);
   void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
+  void concede_if_only_flags(Rounds outage, Rounds logged, Round step);
+  Round rounds_in(Duration time) const;
   void note_acked(Round end);
   std::optional<Rounds> next_outage() const { return backlog_.outage_after(std::max(client_->end(), conceded_)); }
 
   ClusterView& view_;
   LogId log_;
   bool is_attended_;  // An attendant flags this antenna while it is silent.
+  SequencerOptions sequence_;
   Backlog& backlog_;
   Round acked_;
   Position heard_end_;
@@ -76,12 +81,14 @@ class Forwarder {
   Round ready_ = 0;          // As of `ready_at_`,
   Round ready_earlier_ = 0;  // and the time before.
   Time ready_at_{};
+  Round seasoned_ = 0;                  // Ready since the last sending, so a rival of its packets has had time to come.
   std::map<Round, Time> outages_seen_;  // By their ends: since when this has had them to flag.
   std::deque<Gap> gaps_;                // All that are not yet logged, however short,
   Round scanned_ = 0;                   // up to this round.
   Time waiting_since_ = kNever;         // For a standby.
   Time stood_by_at_ = -kNever;
   Time store_was_silent_at_ = -kNever;
+  Time reserve_was_down_at_ = -kNever;
   EndFinder finder_;
   LogReader reader_;
   Mender mender_;

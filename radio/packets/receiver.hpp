@@ -18,6 +18,10 @@ struct ReceiverOptions {
 // Throws BadInput unless a capture has had just one stream so far.
 inline void insist_on_one_stream(const Selector& selector) {
   if (!selector.has_heard_several()) return;
+  if (selector.has_heard_one_origin()) {
+    throw BadInput("the capture has two streams with other samples for the same time, and both are " +
+                   selector.heard() + "; part them with a filter of tcpdump's, such as `src port`");
+  }
   throw BadInput("the capture has several streams; say which is the feed's, with --station, --sender and --to: " +
                  selector.heard());
 }
@@ -34,8 +38,9 @@ class Receiver {
 
   // Throws BadInput if a capture cannot be followed any further.
   void take(const Datagram& datagram) {
-    selector_.format().note_position(backlog_.end());
+    selector_.note_position(backlog_.end());
     std::optional<Samples> samples = selector_.take(datagram, tally_);
+    if (const auto position = selector_.disputed()) sequencer_.withdraw(*position);
     if (!options_.live) insist_on_one_stream(selector_);
     if (!samples) return;
     // Only `unpack` listens with none declared, since it logs nothing.
@@ -48,6 +53,7 @@ class Receiver {
   Backlog& backlog() { return backlog_; }
   Tally& tally() { return tally_; }
   double bytes_per_s() const { return options_.sequence.bytes_per_s; }
+  const SequencerOptions& sequence() const { return options_.sequence; }
   std::string advice() const { return selector_.format().advice(); }
 
  private:

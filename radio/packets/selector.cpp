@@ -4,17 +4,11 @@
 
 #include <utility>
 
-#include "core/checksum.hpp"
-
 namespace tidelock::radio {
 namespace {
 
 constexpr std::size_t kMostOrigins = 1024;
 constexpr std::size_t kMostListed = 16;
-constexpr std::size_t kFingerprints = 32768;
-constexpr std::size_t kFingerprintBytes = 256;
-constexpr int kContradiction = 64;                // It is forgotten after this many packets.
-constexpr int kMostDiscord = 3 * kContradiction;  // A packet or two may have been wrongly stamped.
 
 }  // namespace
 
@@ -29,6 +23,7 @@ void Selector::narrow_to(const Origin& digitiser) {
 }
 
 std::optional<Samples> Selector::take(const Datagram& datagram, Tally& tally) {
+  disputed_.reset();
   if (!declaration_.senders.empty() && std::ranges::count(declaration_.senders, datagram.sender) == 0)
     return tally.leave_out(&Tally::foreign, "it is from --sender " + datagram.sender.text());
   const auto covers = [&](const UdpAddress& address) { return address.covers(datagram.destination); };
@@ -37,19 +32,29 @@ std::optional<Samples> Selector::take(const Datagram& datagram, Tally& tally) {
   std::optional<Samples> samples = format_->take(datagram, tally);
   if (!samples) return {};
 
-  auto heard = packets_.find(samples->origin);
-  if (heard == packets_.end()) {
-    has_heard_several_ |= !packets_.empty() && !count_as_one(packets_.begin()->first, samples->origin);
-    if (packets_.size() == kMostOrigins) packets_.clear(), recent_.clear();
-    heard = packets_.emplace(samples->origin, 0).first;
-  }
-  ++heard->second;
-  const bool contradicts = packets_.size() > 1 && contradicts_another(*samples, heard->first);
-  discord_ = std::clamp(discord_ + (contradicts ? kContradiction : -1), 0, kMostDiscord + kContradiction);
-  if (discord_ <= kMostDiscord) return samples;
+  Heard& heard = note_origin(samples->origin);
+  ++heard.packets;
+  if (rivalry_.contradicts(samples->position, samples->values.view(), reached_, heard.source))
+    disputed_ = samples->position;
+  if (!rivalry_.has_two_streams()) return samples;
   has_heard_several_ = true;
-  return tally.leave_out(&Tally::foreign,
-                         "two streams with other samples fit the options; give --sender, --station and one address");
+  return tally.leave_out(
+      &Tally::foreign,
+      has_heard_one_origin()
+          ? "one sender has two streams with other samples; give each its own thread or address"
+          : "two streams with other samples fit the options; give --sender, --station and one address");
+}
+
+Selector::Heard& Selector::note_origin(const Origin& origin) {
+  if (const auto known = heard_.find(origin); known != heard_.end()) return known->second;
+  has_heard_several_ |= !heard_.empty() && !count_as_one(heard_.begin()->first, origin);
+  if (heard_.size() == kMostOrigins) heard_.clear();
+  const auto same = std::ranges::find_if(heard_, [&](const auto& other) {
+    return other.first.sender == origin.sender && other.first.station == origin.station &&
+           declaration_.addresses.size() > 1;
+  });
+  const std::size_t source = same != heard_.end() ? same->second.source : heard_.size();
+  return heard_[origin] = {.source = source};
 }
 
 // A station may be heard by several paths, and a digitiser that is named may send to any of its declared addresses.
@@ -59,21 +64,9 @@ bool Selector::count_as_one(const Origin& one, const Origin& other) const {
          (one.destination == other.destination || names_addresses);
 }
 
-bool Selector::contradicts_another(const Samples& samples, const Origin& origin) {
-  const ByteView values = samples.values.view().first(std::min(samples.values.size(), kFingerprintBytes));
-  if (values.empty() || values.front() == kFlagByte) return false;  // Clipping is judged for each origin by itself.
-  recent_.resize(kFingerprints);
-  const Fingerprint own{samples.position, &origin, checksum(values)};
-  const Fingerprint other =
-      std::exchange(recent_[static_cast<std::size_t>(samples.position / samples.size) % kFingerprints], own);
-  if (other.position != own.position || other.origin == nullptr || other.checksum == own.checksum) return false;
-  // Among addresses that were listed as one stream's, it is only a wrong stamp.
-  return other.origin->sender != origin.sender || other.origin->station != origin.station ||
-         (other.origin->destination != origin.destination && declaration_.addresses.size() <= 1);
-}
-
 std::string Selector::heard() const {
-  std::vector<std::pair<Origin, std::uint64_t>> streams(packets_.begin(), packets_.end());
+  std::vector<std::pair<Origin, std::uint64_t>> streams;
+  for (const auto& [origin, heard] : heard_) streams.emplace_back(origin, heard.packets);
   std::ranges::stable_sort(streams, std::greater(), [](const auto& stream) { return stream.second; });
   std::vector<std::string> listed;
   for (const auto& [origin, packets] : streams) {

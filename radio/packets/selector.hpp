@@ -5,6 +5,7 @@
 #include <map>
 
 #include "radio/packets/datagram.hpp"
+#include "radio/vdif/rivalry.hpp"
 
 namespace tidelock::radio {
 
@@ -15,7 +16,7 @@ struct Declaration {
   std::vector<UdpAddress> addresses;
 
   bool names_a_digitiser() const { return !senders.empty() || station.has_value(); }
-  bool is_complete() const {  // No two streams can fit it.
+  bool is_complete() const {  // No two origins can fit it.
     return senders.size() == 1 && station && !addresses.empty() && !addresses.front().host.is_any();
   }
 };
@@ -25,31 +26,35 @@ class Selector {
   Selector(Declaration declaration, std::unique_ptr<Depacketiser> format);
   Selector copy() const { return {declaration_, format_->copy()}; }  // It has heard no stream.
 
+  void note_position(Position of_the_stream) { format_->note_position(reached_ = of_the_stream); }
   // Accounts for a datagram that gives no samples of the declared stream.
   std::optional<Samples> take(const Datagram& datagram, Tally& tally);
+  // Where that datagram contradicted an earlier one, if it did.
+  std::optional<Position> disputed() const { return disputed_; }
   void narrow_to(const Origin& digitiser);
 
   const Declaration& declaration() const { return declaration_; }
   Depacketiser& format() const { return *format_; }
   // What it has admitted differs in something that the declaration leaves open, or has contradicted itself.
   bool has_heard_several() const { return has_heard_several_; }
+  bool has_heard_one_origin() const { return heard_.size() == 1; }
   std::string heard() const;  // On one line, as the options that would declare each stream.
 
  private:
-  struct Fingerprint {
-    Position position = kFar;
-    const Origin* origin = nullptr;
-    std::uint32_t checksum = 0;
+  struct Heard {
+    std::size_t source = 0;  // The same for origins that were declared as one stream's.
+    std::uint64_t packets = 0;
   };
 
   bool count_as_one(const Origin& one, const Origin& other) const;
-  bool contradicts_another(const Samples& samples, const Origin& origin);
+  Heard& note_origin(const Origin& origin);
 
   Declaration declaration_;
   std::unique_ptr<Depacketiser> format_;
-  std::map<Origin, std::uint64_t> packets_;
-  std::vector<Fingerprint> recent_;  // By the packet's number. Empty while all have one origin.
-  int discord_ = 0;                  // Rises with each contradiction, and falls with each other packet.
+  std::map<Origin, Heard> heard_;
+  Rivalry rivalry_;
+  std::optional<Position> disputed_;
+  Position reached_ = -kFar;
   bool has_heard_several_ = false;
 };
 

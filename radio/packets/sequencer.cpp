@@ -106,10 +106,15 @@ void Sequencer::note_fix(const Samples& samples, Time arrival) {
   silence_ = {};
 }
 
-void Sequencer::note_repeat(const Samples& samples) {
-  has_repeats_ = true;
-  if (samples.position < 0 || samples.values.empty() || samples.values.view().front() == kFlagByte) return;
-  repeated_ = {repeated_ ? repeated_->front() : samples.position, samples.position};
+// A capture's exit code vouches for those samples too.
+void Sequencer::note_settled_part(const Samples& samples) {
+  if (samples.values.empty() || samples.end() <= 0 || samples.position >= std::min(backlog_.end(), options_.end))
+    return;
+  if (samples.position < first_)
+    backlog_.on_passed_over(samples.position, samples.values.slice(0, first_ - samples.position));
+  const Rounds bytes{static_cast<Round>(std::max<Position>(samples.position, 0)), static_cast<Round>(samples.end())};
+  if (missing_.overlaps(bytes))
+    too_late_.add({bytes.first / backlog_.round_bytes(), divide_up(samples.end(), backlog_.round_bytes())});
 }
 
 void Sequencer::take_rate(const Samples& samples) {
@@ -131,7 +136,8 @@ void Sequencer::unwrap(Samples& samples, Time arrival) const {
 
 void Sequencer::add(Samples samples, Time arrival) {
   if (is_live_) advance(arrival);
-  if (!has_begun() && samples.end() > 0 && samples.end() <= std::min(first_, options_.end)) note_repeat(samples);
+  if (!has_begun() && samples.end() > 0 && samples.end() <= std::min(first_, options_.end)) has_repeats_ = true;
+  if (!is_live_) note_settled_part(samples);
   if (done()) return;
   if (!has_begun()) take_rate(samples);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
@@ -144,10 +150,10 @@ void Sequencer::add(Samples samples, Time arrival) {
   if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2))
     return leave_out(&Tally::stale);
   if (samples.end() <= backlog_.end()) return void(++tally_.stale);
-  if (is_repeat(samples)) return newest_ = samples.position, void(++tally_.stale);
-
   const Time now = is_live_ ? arrival : heard_at_ + from_seconds(seconds_of(samples.size));
-  Waiting packet{std::move(samples), now, arrival};
+  if (confirms_a_waiting_one(samples, now)) return newest_ = samples.position, void(++tally_.stale);
+
+  Waiting packet{std::move(samples), now, arrival, now};
   if (is_live_ && seconds_ahead(packet.samples, now) > to_seconds(options_.hold) && !is_within_max_gap(packet))
     return void(tally_.leave_out(&Tally::early, why_early(packet.samples)));
   if (has_flowed_) silence_ = std::max(silence_, now - heard_at_);
@@ -165,14 +171,34 @@ void Sequencer::advance(Time now) {
 void Sequencer::finish() {
   const Time end = heard_at_ + options_.patience + from_seconds(2 * kJitterSeconds);
   for (settle(end); !jumped_.packets.empty() && !done(); settle(end)) believe_jump();
-  while (!waiting_.packets.empty() && !done()) drop(waiting_, waiting_.packets.begin());
+  for (Queue* queue : {&waiting_, &spares_}) {
+    while (!queue->packets.empty() && !done()) drop(*queue, queue->packets.begin());
+  }
 }
 
-bool Sequencer::is_repeat(const Samples& samples) const {
-  return std::ranges::any_of(std::array{&waiting_, &jumped_}, [&](const Queue* queue) {
+void Sequencer::withdraw(Position position) {
+  if (const auto first = waiting_.packets.find(position); first != waiting_.packets.end()) {
+    first->second.is_disputed = true;
+  } else if (backlog_.withdraw(position, kReachPackets)) {
+    --tally_.taken, ++tally_.invalid;
+  }
+}
+
+bool Sequencer::confirms_a_waiting_one(const Samples& samples, Time now) {
+  for (Queue* queue : {&waiting_, &jumped_}) {
     const auto twin = queue->packets.find(samples.position);
-    return twin != queue->packets.end() && twin->second.samples.values == samples.values;
-  });
+    if (twin != queue->packets.end() && twin->second.samples.values == samples.values)
+      return twin->second.last_arrival = now, true;
+  }
+  return false;
+}
+
+bool Sequencer::came_by_faster_path(const Waiting& packet) const {
+  return faster_path_ && std::abs(lead(packet.samples, packet.arrival, *faster_path_)) < to_seconds(options_.patience);
+}
+
+bool Sequencer::is_stray(const Waiting& packet) const {
+  return latest_ - packet.last_arrival > options_.patience && !came_by_faster_path(packet);
 }
 
 void Sequencer::admit(Waiting packet) {
@@ -194,7 +220,7 @@ void Sequencer::admit(Waiting packet) {
 void Sequencer::settle(Time now) {
   while (!waiting_.packets.empty() && !done() && settle_first(now)) {
   }
-  if (latest_ - swept_at_ > options_.patience) drop_strays();
+  if (latest_ - swept_at_ > options_.patience) set_strays_aside();
   while (is_live_ && waiting_.bytes > options_.hold_bytes() && waiting_.packets.size() > kWitnesses)
     drop(waiting_, std::prev(waiting_.packets.end()));
 }
@@ -202,11 +228,11 @@ void Sequencer::settle(Time now) {
 // False if it has to go on waiting.
 bool Sequencer::settle_first(Time now) {
   const auto first = waiting_.packets.begin();
-  const auto& [samples, arrival, captured] = first->second;
+  const Samples& samples = first->second.samples;
+  const Time arrival = first->second.arrival;
   // The stream has come up to it only now, and nothing has followed on from it.
-  if (latest_ - arrival > options_.patience && !waiting_.packets.contains(samples.end()) &&
-      samples.position == backlog_.end())
-    return drop(waiting_, first), true;
+  if (is_stray(first->second) && !waiting_.packets.contains(samples.end()) && samples.position == backlog_.end())
+    return set_aside(first), true;
   // One that came too soon waits until the stream has passed it, since the true packet may be the very next.
   if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
   if (samples.position > backlog_.end()) {
@@ -223,17 +249,39 @@ bool Sequencer::settle_first(Time now) {
       return drop(waiting_, first), true;  // It stands in the way of those that may agree.
     }
   }
+  use_spares_up_to(samples);
   release(waiting_.take(first));
   return true;
 }
 
+void Sequencer::use_spares_up_to(const Samples& next) {
+  for (auto [twin, end] = spares_.packets.equal_range(next.position); twin != end; ++twin) {
+    if (!next.values.empty() && twin->second.samples.values == next.values)
+      faster_path_ = {next.position, twin->second.arrival};
+  }
+  while (!spares_.packets.empty() && spares_.packets.begin()->first <= next.position) {
+    const auto spare = spares_.packets.begin();
+    if (!came_by_faster_path(spare->second)) {
+      drop(spares_, spare);
+    } else if (spare->first == next.position) {
+      spares_.take(spare), ++tally_.stale;
+    } else {
+      faster_path_ = {spare->first, spare->second.arrival};
+      release(spares_.take(spare));
+    }
+  }
+}
+
 void Sequencer::release(const Waiting& packet) {
-  const auto& [samples, arrival, captured] = packet;
+  const auto& [samples, arrival, captured, last_arrival, is_disputed] = packet;
   const Position gap = std::min(samples.position, options_.end) - backlog_.end();
   if (samples.end() <= backlog_.end()) return void(++tally_.stale);
   if (gap > 0) tally_.missing += divide_up(gap, samples.size);
+  if (gap > 0 && !is_live_)
+    missing_.add({static_cast<Round>(backlog_.end()), static_cast<Round>(backlog_.end() + gap)});
   if (gap <= 0 || !is_live_) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
-  latest_ = std::max(latest_, arrival);
+  if (last_arrival > arrival) faster_path_ = {samples.position, arrival};
+  latest_ = std::max(latest_, last_arrival);
   captured_ = captured;
   // A few may merely have been late. More show that the stream has not jumped after all.
   gone_on_bytes_ += samples.size;
@@ -245,7 +293,7 @@ void Sequencer::release(const Waiting& packet) {
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;
   const Position end = std::min(samples.end(), options_.end);
-  if (samples.values.empty()) {
+  if (samples.values.empty() || is_disputed) {
     ++tally_.invalid;
     return backlog_.flag_up_to(end);
   }
@@ -289,12 +337,19 @@ void Sequencer::drop(Queue& queue, Queue::Packets::iterator stray, std::string w
   queue.take(stray);
 }
 
+void Sequencer::set_aside(Queue::Packets::iterator stray) {
+  const Position ahead = stray->first - backlog_.end();
+  if (seconds_of(std::max(ahead, static_cast<Position>(spares_.bytes))) > kLongPathSeconds)
+    return drop(waiting_, stray);
+  spares_.put(waiting_.take(stray));
+}
+
 // Left to wait until the stream came up to it, a stray would take a true packet's place.
-void Sequencer::drop_strays() {
+void Sequencer::set_strays_aside() {
   swept_at_ = latest_;
   for (auto next = waiting_.packets.begin(); next != waiting_.packets.end();) {
     const auto entry = next++;
-    if (latest_ - entry->second.arrival > options_.patience && is_far(entry->second.samples)) drop(waiting_, entry);
+    if (is_stray(entry->second) && is_far(entry->second.samples)) set_aside(entry);
   }
 }
 

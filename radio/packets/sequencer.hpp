@@ -7,6 +7,9 @@
 //   - if it is long, several packets agree on where it ends; and
 //   - that much time has passed. If not, the stamps have jumped. They are then kept aside, and believed if they last.
 //
+// A packet that came long before those around it is a stray, or came by a faster path. Only a second copy can show
+// which. So it is kept as a spare, and fills a gap if its neighbours, which came as soon, have proved true.
+//
 // A capture's own times may have been set, or be those of several interfaces in turn. So its clock is the stream's:
 // each packet takes as long as its samples did.
 #pragma once
@@ -40,6 +43,8 @@ class Sequencer {
   void set_origin(Time time) { utc_ = {0, time}; }
   // This and finish() throw BadInput if a capture goes on beyond `max_gap`. It can be given again, with a larger one.
   void add(Samples samples, Time arrival);
+  // Other samples have come for that place. Those that came first are flagged, unless they are long settled.
+  void withdraw(Position position);
   // No live packet that arrived before `now` is still to be added.
   void advance(Time now);
   // The capture has ended.
@@ -48,8 +53,8 @@ class Sequencer {
   Position reached() const { return has_begun() ? backlog_.end() : passed_; }
   // It has been given packets of rounds that the feed has, and has left out none of later rounds but for strays.
   bool has_only_repeats() const { return has_repeats_ && later_ <= tally_.invalid + tally_.early; }
-  // The first and the last of the samples that it has been given for those rounds, as far as they are not flags.
-  std::optional<std::array<Position, 2>> repeated() const { return repeated_; }
+  // The rounds of a capture in which it has flagged packets that then came after all.
+  const RoundSet& too_late() const { return too_late_; }
   bool done() const { return backlog_.end() >= options_.end; }
 
  private:
@@ -57,6 +62,8 @@ class Sequencer {
     Samples samples;
     Time arrival{};
     Time captured{};
+    Time last_arrival{};  // Of the same samples.
+    bool is_disputed = false;
   };
   // Where the stream was known to be, and when.
   struct Fix {
@@ -73,7 +80,7 @@ class Sequencer {
   };
 
   bool has_begun() const { return tally_.taken + tally_.overflowed > 0; }
-  void note_repeat(const Samples& samples);
+  void note_settled_part(const Samples& samples);
   void take_rate(const Samples& samples);
   void unwrap(Samples& samples, Time arrival) const;
   double seconds_of(Position bytes) const { return static_cast<double>(bytes) / options_.bytes_per_s; }
@@ -87,16 +94,20 @@ class Sequencer {
   bool is_within_max_gap(const Waiting& packet) const;
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
-  bool is_repeat(const Samples& samples) const;
+  bool confirms_a_waiting_one(const Samples& samples, Time now);
+  bool came_by_faster_path(const Waiting& packet) const;
+  bool is_stray(const Waiting& packet) const;
   void admit(Waiting packet);
   void settle(Time now);
   bool settle_first(Time now);
   void release(const Waiting& packet);
+  void use_spares_up_to(const Samples& next);
   std::size_t trial_bytes() const;
   bool has_jump_lasted(Time now) const;
   void believe_jump();
   void drop(Queue& queue, Queue::Packets::iterator stray, std::string why = "it is far ahead of the stream");
-  void drop_strays();
+  void set_aside(Queue::Packets::iterator stray);
+  void set_strays_aside();
 
   SequencerOptions options_;
   bool is_live_;
@@ -105,9 +116,12 @@ class Sequencer {
   Position first_;
   Position passed_ = 0;
   bool has_repeats_ = false;
-  std::optional<std::array<Position, 2>> repeated_;
+  RoundSet missing_;  // Of a capture, by bytes.
+  RoundSet too_late_;
   std::uint64_t later_ = 0;  // Packets that end after `first_`.
   Queue waiting_;            // One at most for each position.
+  Queue spares_;
+  std::optional<Fix> faster_path_;  // The first coming of the latest packet that came twice.
   Queue jumped_;
   std::size_t gone_on_bytes_ = 0;  // By the stream as it was, while those have been kept aside.
   std::optional<Fix> fix_;

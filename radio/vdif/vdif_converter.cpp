@@ -16,6 +16,7 @@ constexpr std::uint64_t kPatienceFrames = 16384;  // Many turns of the 1,024 thr
 // So many bad frames in a row are no accident: the recording has changed, or its time has jumped.
 constexpr std::uint64_t kMostDamagedInARow = 64;
 constexpr std::uint64_t kMostDamagedAtTheEnd = 4;
+constexpr std::size_t kMostGaps = 65536;
 constexpr const char* kLacksRate = "these VDIF headers do not say how many samples make a second; give --sample-rate";
 
 }  // namespace
@@ -51,15 +52,44 @@ void VdifConverter::note_damage(const std::string& problem) {
 }
 
 void VdifConverter::push(ByteView bytes) {
-  if (!done()) framer_.push(bytes);
+  if (!done()) pass_on_after([&] { framer_.push(bytes); }, kReorderFrames);
 }
 
 void VdifConverter::pause() {
-  if (!done()) framer_.pause();
+  if (!done()) pass_on_after([&] { framer_.pause(); }, 0);
 }
 
 void VdifConverter::finish() {
-  if (done()) return;
+  if (!done()) pass_on_after([&] { place_the_rest(); }, 0);
+}
+
+void VdifConverter::vouch() const {
+  if (options_.vouches_below && too_late_) {
+    throw Failure(
+        fmt::format("the input is out of order: frames came after their rounds had been flagged, the first "
+                    "for round {}",
+                    *too_late_));
+  }
+  if (const Round last = next_ / options_.round_bytes; next_ % options_.round_bytes != 0) {
+    throw BadInput(
+        fmt::format("the input ends within round {0}, which is not logged since the next file may have the "
+                    "rest; give the files together, or, if this is the last, give it again with --until {1}",
+                    last, last + 1));
+  }
+}
+
+// What came before an error is sound.
+void VdifConverter::pass_on_after(const std::function<void()>& step, std::size_t kept) {
+  try {
+    step();
+  } catch (const BadInput&) {
+    pass_on(0);
+    throw;
+  }
+  pass_on(done() ? 0 : kept);
+}
+
+void VdifConverter::place_the_rest() {
   framer_.finish();
   check_rate(true);
   drop_strays_at_the_end();
@@ -68,7 +98,9 @@ void VdifConverter::finish() {
     throw BadInput(lasting_damage_);
   if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
   if (next_ == first_ && !options_.until) refuse(fmt::format("the stream ends before round {}", options_.from));
-  flag_up_to(options_.until ? end_ : position_of_round(divide_up(next_, options_.round_bytes), options_.round_bytes));
+  const Round end = divide_up(next_, options_.round_bytes);
+  const bool is_open = end < options_.vouches_below.value_or(0) && divide_up(samples_end_, options_.round_bytes) == end;
+  if (options_.until || !is_open) flag_up_to(options_.until ? end_ : position_of_round(end, options_.round_bytes));
 }
 
 void VdifConverter::take(VdifHeader header, ByteView frame) {
@@ -177,7 +209,20 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
     if (options_.on_skipped && end > 0) options_.on_skipped(end / options_.round_bytes);
     return;
   }
-  if (end <= next_) return void(++counts_.dropped);
+  if (rivalry_.contradicts(position, values, next_)) {
+    const auto first = std::ranges::find(placed_, position, &Placed::position);
+    if (first != placed_.end()) counts_.flagged_bytes += std::exchange(first->values, {}).size();
+  }
+  if (rivalry_.has_two_streams()) {
+    placed_.clear();
+    refuse(fmt::format("thread {} has two streams, with other samples for the same time", options_.choice.thread));
+  }
+  if (end <= next_) {
+    const auto last = static_cast<Round>(end - 1);
+    if (!too_late_ && values.front() != kFlagByte && missing_.covers({last, last + 1}))
+      too_late_ = last / options_.round_bytes;
+    return void(++counts_.dropped);
+  }
   if (const auto same = held_.find(position); same != held_.end()) {
     ++counts_.dropped;
     std::vector<std::byte>& first = same->second.values;
@@ -217,26 +262,39 @@ void VdifConverter::drop_strays_at_the_end() {
 }
 
 void VdifConverter::release_first() {
-  const auto frame = held_.extract(held_.begin());
+  auto frame = held_.extract(held_.begin());
   flag_up_to(frame.key());
   const Position end = std::min(frame.key() + std::ssize(frame.mapped().values), end_);
   if (end <= next_) return;
-  if (frame.mapped().values.front() == kFlagByte) counts_.flagged_bytes += end - next_;
-  emit(ByteView(frame.mapped().values).subspan(next_ - frame.key(), end - next_));
-  next_ = end;
+  std::vector<std::byte>& values = frame.mapped().values;
+  if (values.front() == kFlagByte) counts_.flagged_bytes += end - next_;
+  if (values.front() != kFlagByte) samples_end_ = end;
+  values.erase(values.begin(), values.begin() + (next_ - frame.key()));
+  values.resize(end - next_);
+  placed_.push_back({std::exchange(next_, end), end, std::move(values)});
+  pass_on(kReorderFrames);
 }
 
 void VdifConverter::flag_up_to(Position position) {
+  position = std::min(position, end_);
+  if (position <= next_) return;
+  counts_.flagged_bytes += position - next_;
+  if (missing_.runs().size() == kMostGaps) missing_.remove({0, missing_.runs()[kMostGaps / 2].first});
+  missing_.add({static_cast<Round>(next_), static_cast<Round>(position)});
+  placed_.push_back({std::exchange(next_, position), position, {}});
+}
+
+void VdifConverter::pass_on(std::size_t kept) {
   static constexpr auto kFlags = [] {
     std::array<std::byte, 16 * kKiB> flags{};
     flags.fill(kFlagByte);
     return flags;
   }();
-  for (position = std::min(position, end_); next_ < position;) {
-    const Position count = std::min(position - next_, std::ssize(kFlags));
-    emit(ByteView(kFlags).first(count));
-    counts_.flagged_bytes += count;
-    next_ += count;
+  for (; placed_.size() > kept; placed_.pop_front()) {
+    const auto& [position, end, values] = placed_.front();
+    if (!values.empty()) emit(values);
+    for (Position next = position; values.empty() && next < end; next += std::ssize(kFlags))
+      emit(ByteView(kFlags).first(std::min(end - next, std::ssize(kFlags))));
   }
 }
 

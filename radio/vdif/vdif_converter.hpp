@@ -5,11 +5,13 @@
 // exactly.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 
-#include "core/types.hpp"
+#include "core/round_set.hpp"
+#include "radio/vdif/rivalry.hpp"
 #include "radio/vdif/vdif_extension.hpp"
 #include "radio/vdif/vdif_framer.hpp"
 #include "radio/vdif/vdif_rate_check.hpp"
@@ -24,6 +26,9 @@ struct VdifOptions {
   Round from = 0;
   std::optional<Round> until;  // Stop here, with flags if the stream ends sooner.
   bool needs_start = false;    // The feed has rounds, so this stream's first second may not be its first.
+  // The run's end, if success is to mean that the feed has every sample. The next file may then have the rest of a
+  // round.
+  std::optional<Round> vouches_below;
   // Flags cannot be taken out of a log again, so a longer jump in time is taken for damage.
   std::uint32_t max_gap_s = 60;
   // Unless a live stream has come to where UTC is, or this says that others have logged the feed that far.
@@ -56,8 +61,9 @@ class VdifConverter {
 
   // These throw BadInput, with a byte offset, if frames go on being damaged or of no use.
   void push(ByteView bytes);
-  void pause();   // Nothing more is coming for now, so a frame that has just ended need not wait for the next.
-  void finish();  // Fills up the last round with flags.
+  void pause();        // Nothing more is coming for now, so a frame that has just ended need not wait for the next.
+  void finish();       // Fills up the last round with flags, unless it vouches.
+  void vouch() const;  // After that. Throws if it vouches, and has left samples out.
 
   bool done() const { return next_ >= end_; }
   const Counts& counts() const { return counts_; }
@@ -82,6 +88,9 @@ class VdifConverter {
   void drop_strays_at_the_end();
   void release_first();
   void flag_up_to(Position position);
+  void pass_on(std::size_t kept);
+  void pass_on_after(const std::function<void()>& step, std::size_t kept);
+  void place_the_rest();
   void refuse_absent_thread() const;
 
   VdifOptions options_;
@@ -102,6 +111,16 @@ class VdifConverter {
     std::size_t overtaken = 0;  // How many frames from before it have come after it.
   };
   std::map<Position, Held> held_;
+  struct Placed {
+    Position position = 0;
+    Position end = 0;
+    std::vector<std::byte> values;  // Empty for flags.
+  };
+  std::deque<Placed> placed_;  // The latest before `next_`, for which a rival may still come.
+  Rivalry rivalry_;
+  RoundSet missing_;               // By bytes: the latest gaps.
+  std::optional<Round> too_late_;  // The first for which a frame came after its gap was flagged.
+  Position samples_end_ = 0;
   Position first_;
   Position next_;
   Position end_;

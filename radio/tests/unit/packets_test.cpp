@@ -357,6 +357,54 @@ TEST_F(Packets, AStationMayBeHeardByTwoPathsButNotWithOtherSamples) {
   EXPECT_LT(flagged().size(), 900);
 }
 
+TEST_F(Packets, WhatCameInTimeByTheFasterOfTwoPathsIsKeptWhateverTheSlowerLoses) {
+  for (const Position skew : {40, 70, 100, 200, 400, 900}) {
+    for (const Position fast_from : {0, 1200}) {
+      start();
+      const auto is_fast = [&](Position n) { return n >= fast_from && (n < 1000 || (n > 1100 + skew && n % 20 != 0)); };
+      for (Position number = 0; number < 6000 + skew; ++number) {
+        wait(1ms);
+        if (number < 6000 && is_fast(number)) send(number);
+        if (number >= skew && (number < 1000 + skew || (number - skew) % 37 != 0)) send(number - skew);
+      }
+      wait(1s);
+      EXPECT_EQ(ready(), 6000);
+      EXPECT_EQ(std::ranges::count_if(flagged(), is_fast), 0) << skew << " " << fast_from;
+    }
+  }
+}
+
+TEST_F(Packets, ALoneRivalTakesBackTheOneThatCameFirst) {
+  send(0), send(1, 111), send(2), send(1), send(3);
+  EXPECT_THAT(rounds(), ElementsAre(0, kFlag, 2, 3));
+}
+
+TEST_F(Packets, OfTwoStreamsFromOneSenderNeitherIsTakenHoweverTheyTakeTurns) {
+  for (const Position burst : {1, 10, 60, 300}) {
+    std::mt19937 random;
+    start();
+    for (Position from = 0; from < 6000; from += burst) {
+      wait(burst * 1ms);
+      for (const auto turn = random(); const std::size_t which : {turn, turn + 1}) {
+        for (Position number = from; number < from + burst; ++number) send(number, 1 + which % 2);
+      }
+    }
+    wait(1s);
+    EXPECT_EQ(std::ranges::count(rounds(), 1) * std::ranges::count(rounds(), 2), 0) << burst;
+    EXPECT_LE(tally().taken, burst);
+    EXPECT_THAT(tally().complaint, testing::HasSubstr("two streams"));
+  }
+}
+
+TEST_F(Packets, ACaptureOfTwoStreamsFromOneSenderIsRefused) {
+  start_capture();
+  const auto both = [&] {
+    for (Position number = 0; number < 100; ++number) send(number), send(number, 111);
+  };
+  EXPECT_THAT(both, refusal("two streams"));
+  EXPECT_EQ(tally().taken, 0);
+}
+
 TEST_F(Packets, OtherSendersAndAddressesThanTheDeclaredAreCounted) {
   start(0, {.senders = {host(1), host(2)}, .addresses = {{host(100), 7148}, {host(101), 7148}}});
   sender = host(3), send(0, 111), sender = host(2), send(0);

@@ -55,6 +55,7 @@ Values convert(const std::string& bytes, const VdifOptions& options, std::size_t
   const Buffer all(bytes);
   for (std::size_t at = 0; at < bytes.size(); at += piece) converter.push(all.slice(at, piece).view());
   converter.finish();
+  converter.vouch();
   return values;
 }
 
@@ -183,6 +184,21 @@ TEST(Vdif, AFrameThatIsTooLateStaysFlagged) {
   for (std::uint32_t number = 1; number <= VdifConverter::kReorderFrames + 1; ++number) frames.push_back({number});
   frames.push_back({0});
   EXPECT_EQ(rounds(frames, {.sample_rate = 800})[0], kFlag);
+}
+
+TEST(Vdif, AndThenNobodyVouchesForTheRecording) {
+  std::vector<Frame> frames;
+  for (std::uint32_t number = 100; number < 300; ++number) frames.push_back({number % 200});
+  EXPECT_THROW(rounds(frames, {.sample_rate = 8000, .vouches_below = kForever}), Failure);
+}
+
+TEST(Vdif, OfTwoFramesWithOneStampAndOtherSamplesNotEvenTheFirstIsTaken) {
+  const std::string other(8, '\x8F');
+  EXPECT_THAT(rounds({{0}, {.number = 1, .payload = other}, {2}, {1}, {3}}), ElementsAre(0, kFlag, 2, 3));
+  std::vector<Frame> frames;
+  for (std::uint32_t number = 0; number < 99; ++number)
+    frames.insert(frames.end(), {{number}, {.number = number, .payload = other}});
+  EXPECT_THAT([&] { rounds(frames, {.sample_rate = 800}); }, refusal("two streams"));
 }
 
 TEST(Vdif, TimeStampsDecideTheRounds) {

@@ -164,6 +164,8 @@ void Sources::look() {
       std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
     if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
     if (state.outdated_at || awaits_predecessor(job)) continue;
+    // One that has no standby is kept for what it holds, but nobody has promised that it can run twice.
+    if (!is_head(job.feeds.front()) && !plan_.standbys.contains(job.feeds.front())) continue;
     if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
   }
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/command_line.hpp"
+#include "core/round_set.hpp"
 #include "graph/graph.hpp"
 
 namespace tidelock::cli {
@@ -24,8 +25,8 @@ class Decoder {
 
 struct FeedFormat {
   // Gives null unless the command line asked for this format.
-  using Open =
-      std::function<std::unique_ptr<Decoder>(const std::function<Graph()>& graph, Round from, std::size_t frame_bytes)>;
+  using Open = std::function<std::unique_ptr<Decoder>(const std::function<Graph()>& graph, Rounds wanted,
+                                                      std::size_t frame_bytes)>;
   using Define = Open (*)(CLI::App&);  // Declares the format's options.
 
   explicit FeedFormat(Define define) { all().push_back(define); }

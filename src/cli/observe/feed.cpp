@@ -41,10 +41,14 @@ class Feeder {
   bool settled() const { return !is_refused_ && client_->settled(); }
   Round room() const { return is_refused_ ? 0 : client_->room(); }
   Round reached() const { return first_kept_; }  // Acknowledged or passed over.
+  // The log has all its samples below this. What was trimmed may reach beyond the input that has been seen.
+  Round vouched_end() const { return std::min({first_kept_, next_, unlogged_.next(0)}); }
   Round passed_over() const { return passed_over_; }
+  const RoundSet& unlogged() const { return unlogged_; }  // Those of them for which it had samples.
 
   void push(Buffer frames) {
     const Round first = std::exchange(next_, next_ + frames.size() / frame_bytes_);
+    note_unlogged(first, frames, client_->end());
     if (next_ <= client_->end()) return;
     frames = frames.slice((client_->end() - first) * frame_bytes_);
     if (passes_flags_) kept_.push_back(frames);
@@ -68,7 +72,7 @@ class Feeder {
     is_refused_ = false;
     client_.emplace(view_, log_, first);
     client_->on_acked = [this](const Acked& acked) {
-      has_written_ |= acked.end > first_kept_;
+      if (acked.end > first_kept_) written_end_ = acked.end;
       forget_before(acked.end);
       on_acked(acked);
     };
@@ -86,10 +90,26 @@ class Feeder {
     first_kept_ = std::max(first_kept_, round);
   }
 
+  // The round in which a live stream fell silent could not be sent, since the rest of it might still have come.
+  void note_unlogged(Round first, const Buffer& frames, Round end) {
+    for (Round round = first; round < std::min(end, first + frames.size() / frame_bytes_); ++round) {
+      const ByteView frame = frames.view().subspan((round - first) * frame_bytes_, frame_bytes_);
+      const bool fell_silent = round == written_end_ && is_flagged(frame.last(1));
+      if (!is_flagged(frame) && !fell_silent) unlogged_.add({round, round + 1});
+    }
+  }
+
+  void pass_over(Round end) {
+    passed_over_ += end - first_kept_;
+    for (Round round = first_kept_; const Buffer& frames : kept_)
+      note_unlogged(std::exchange(round, round + frames.size() / frame_bytes_), frames, end);
+    open(end);
+  }
+
   // If it has been writing, or was told where the log ended, then what was trimmed beyond that is what others logged in
   // its silence. Otherwise it may leave out only its own flags.
   Round end_of_silence(Round trimmed) const {
-    if (has_written_ || SourceEnvironment::of_this_process() != nullptr) return std::max(first_kept_, trimmed);
+    if (written_end_ || SourceEnvironment::of_this_process() != nullptr) return std::max(first_kept_, trimmed);
     Round round = first_kept_;
     for (const Buffer& frames : kept_) {
       for (std::size_t at = 0; at < frames.size(); at += frame_bytes_, ++round) {
@@ -104,8 +124,7 @@ class Feeder {
     if (!passes_flags_ || (refused.reason != Refusal::conflict && next == first_kept_))
       throw BadInput(explain(refused));
     is_refused_ = true;
-    passed_over_ += next - first_kept_;
-    if (next > first_kept_) return view_.loop().post(life_.guard([this, next] { open(next); }));
+    if (next > first_kept_) return view_.loop().post(life_.guard([this, next] { pass_over(next); }));
     forget_before(refused.round);
     well_formed(!kept_.empty(), "a conflict in a round that was not sent");
     const Rounds rounds{refused.round, refused.round + kept_.front().size() / frame_bytes_};
@@ -113,8 +132,7 @@ class Feeder {
       Round round = refused.round;
       while (round < logged.end() && is_flagged(logged.at(round))) ++round;
       if (round == refused.round && !logged.records.empty()) throw BadInput(explain(refused));
-      passed_over_ += round - refused.round;
-      open(round);
+      pass_over(round);
     });
   }
 
@@ -130,10 +148,11 @@ class Feeder {
   LogReader reader_;
   LogReader end_finder_;
   bool is_refused_ = false;
-  bool has_written_ = false;
+  std::optional<Round> written_end_;  // Of its own frames that were acknowledged.
   bool is_asking_ = false;
   Round watched_ = 0;
   Round passed_over_ = 0;
+  RoundSet unlogged_;
   Lifetime life_;
 };
 
@@ -194,15 +213,23 @@ int feed(const Options& options) {
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
 
   std::unique_ptr<Decoder> decoder;
+  const Rounds wanted{options.from, session.view().plan().options.rounds};
   for (const FeedFormat::Open& open : options.formats) {
-    if (!decoder) decoder = open([&] { return session.graph(); }, options.from, frame_bytes);
+    if (!decoder) decoder = open([&] { return session.graph(); }, wanted, frame_bytes);
   }
   Feeder client(session.view(), log, options.from, decoder.get());
   InputPump input(session.loop(), decoder ? decoder->fd() : STDIN_FILENO, client, frame_bytes);
   Acked last{.end = options.from};
+  Round printed = options.from;
+  bool has_warned = false;
   client.on_acked = [&](const Acked& acked) {
-    if (acked.end > last.end && !is_source) {
-      fmt::print("acked {}\n", acked.end);
+    if (!client.unlogged().empty() && !std::exchange(has_warned, true)) {
+      fmt::print(stderr,
+                 "round {} had been flagged or trimmed already; later rounds are logged, but not acknowledged\n",
+                 client.unlogged().runs().front().first);
+    }
+    if (const Round end = client.vouched_end(); end > printed && !is_source) {
+      fmt::print("acked {}\n", printed = end);
       std::fflush(stdout);
     }
     if (acked.notice != last.notice && !acked.notice.empty()) fmt::print(stderr, "{}\n", acked.notice);
@@ -231,6 +258,10 @@ int feed(const Options& options) {
   if (client.passed_over() > 0)
     fmt::print(stderr, "{} rounds were passed over, since they had been flagged or trimmed already\n",
                client.passed_over());
+  if (const RoundSet& unlogged = client.unlogged(); !unlogged.empty() && !is_source) {
+    throw Failure(fmt::format("the input has samples for {} of those rounds, from {} to {}, which were not logged",
+                              unlogged.count(), unlogged.runs().front().first, unlogged.end() - 1));
+  }
   if (decoder) decoder->finish();
   if (input.leftover_bytes() > 0) {
     throw BadInput(fmt::format("the input ends {} bytes into a frame of {}; that frame was not sent",

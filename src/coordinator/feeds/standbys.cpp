@@ -190,8 +190,14 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     if (plan.logs[feed].tail.state != TailState::open) return receivers.has_standby();
     return receivers.is_guarded() && receivers.is_to_move(plan.placement[graph.log(feed).node]);
   };
-  for (auto* places : {&plan.standbys, &plan.reserves})
-    std::erase_if(*places, [&](const auto& place) { return !wants_one(place.first); });
+  const auto has_source = [&](LogId feed) {
+    return plan.under_way() && graph.is_feed(feed) && !plan.options.synthetic && has_had_a_source(plan, feed);
+  };
+  std::erase_if(plan.standbys, [&](const auto& place) { return !wants_one(place.first); });
+  std::erase_if(plan.reserves, [&](const auto& place) {
+    const auto& [feed, machine] = place;
+    return !wants_one(feed) && !(has_source(feed) && Receivers(plan, reports, feed).may_have_what_head_lacks(machine));
+  });
   for (LogId feed = 0; plan.under_way() && graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
@@ -200,7 +206,7 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     // But a reserve that has yet to find a new coordinator may have the only samples.
     const MachineId reserve = plan.reserve_of(feed);
     const bool is_unheard = reserve != kNoMachine && plan.machines[reserve].up && reports.latest(reserve) == nullptr;
-    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && wants_one(feed) && !is_unheard &&
+    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && has_source(feed) && !is_unheard &&
         !Receivers(plan, reports, feed).is_of_use(reserve))
       plan.reserves[feed] = tail.head();
   }
