@@ -75,8 +75,7 @@ int digitise(const Options& options) {
   std::vector<std::vector<UdpSender>> copies;  // The packets of each are dealt out to its addresses in turn.
   for (const std::string& range : options.to) {
     copies.emplace_back();
-    for (const radio::UdpAddress& address : udp_addresses_of(range))
-      copies.back().emplace_back(address.text(), options.interface);
+    for (const Address& address : each_address_in(range)) copies.back().emplace_back(address, options.interface);
   }
   std::mt19937_64 random(std::hash<std::string>{}(options.to[0]));
   std::bernoulli_distribution lost(options.lose);

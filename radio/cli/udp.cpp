@@ -82,8 +82,8 @@ radio::IpAddress ip_address_of(const std::string& host) {
   return radio::IpAddress::of(host_in(find(HostPort{host}.text()).storage));
 }
 
-std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
-  std::vector<radio::UdpAddress> addresses;
+std::vector<Address> each_address_in(const std::string& list) {
+  std::vector<Address> addresses;
   std::istringstream items(list);
   for (std::string item; std::getline(items >> std::ws, item, ',');) {
     std::uint16_t more = 0;
@@ -96,10 +96,19 @@ std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
     radio::IpAddress host = radio::IpAddress::of(host_in(find(item).storage));
     if (addresses.size() + more >= kMostAddresses)
       throw BadInput(fmt::format("'{}' is more than {} addresses", list, kMostAddresses));
+    const HostPort named = *HostPort::parse(item);
+    const std::string scope = named.host.substr(std::min(named.host.find('%'), named.host.size()));
     for (int count = 0; count <= more; ++count, host = host.next())
-      addresses.push_back({host, HostPort::parse(item)->port});
+      addresses.push_back(HostPort{host.text() + scope, named.port}.text());
   }
   if (addresses.empty()) throw BadInput(fmt::format("'{}' is not an address; write it as HOST:PORT", list));
+  return addresses;
+}
+
+std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
+  std::vector<radio::UdpAddress> addresses;
+  for (const Address& each : each_address_in(list))
+    addresses.push_back({radio::IpAddress::of(host_in(find(each).storage)), HostPort::parse(each)->port});
   return addresses;
 }
 
@@ -165,7 +174,7 @@ void UdpListener::read(const Loop& loop) {
 }
 
 UdpListeners::UdpListeners(const std::string& addresses, const std::string& interface) {
-  for (const radio::UdpAddress& address : udp_addresses_of(addresses)) sockets_.emplace_back(address.text(), interface);
+  for (const Address& address : each_address_in(addresses)) sockets_.emplace_back(address, interface);
 }
 
 // Read one after another, sockets that have filled during a pause would make each other's packets seem late.

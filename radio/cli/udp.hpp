@@ -14,7 +14,8 @@ namespace tidelock::cli {
 // All of these throw BadInput for an address that makes no sense, and Failure for one that cannot be had.
 radio::IpAddress ip_address_of(const std::string& host);
 // HOST:PORT, or several with commas between. GROUP+7:PORT is that group and the next seven.
-std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list);
+std::vector<Address> each_address_in(const std::string& list);
+std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list);  // As packets have them, with no %scope.
 
 class UdpListener {
  public:
