@@ -131,6 +131,7 @@ void ReadClient::learn_end() {
     }
     if (!end) return give_up_in_time();
     end_known_ = true;
+    if (plan.failed() && *end < plan.options.rounds) failure_ = plan.failure;
     rounds_.end = std::min(rounds_.end, *end);
     go_on();
   });

@@ -13,6 +13,7 @@ class ReadClient {
   ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow);
 
   Round position() const { return rounds_.first; }
+  const std::string& failure() const { return failure_; }  // Of the graph, if that is why it ends short.
   // Gives the next frames, or nothing at the end. Throws Failure from the loop if a round can never be read.
   void next(std::function<void(std::optional<Frames>)> done);
 
@@ -30,6 +31,7 @@ class ReadClient {
   Rounds rounds_;
   bool follow_;
   bool end_known_ = false;
+  std::string failure_;
   RangeReader reader_;
   LogReader prober_;
   bool probing_ = false;

@@ -85,6 +85,7 @@ std::optional<Frames> ClusterReader::next() {
     } else if (stored_ || session_->run_until([this] { return answer_ && is_history_settled(); }, kFolderCheckPeriod)) {
       check_history(stored_ ? stored_->plan() : session_->view().plan());
       std::optional<Frames> frames = stored_ ? stored_->next() : *std::exchange(answer_, std::nullopt);
+      if (!frames && follow_ && !is_feed_) refuse_failed_end();
       rounds_.first = frames ? frames->end() : rounds_.end;
       if (frames && live_) ask_for_more();
       return frames;
@@ -93,6 +94,16 @@ std::optional<Frames> ClusterReader::next() {
     }
   }
   return std::nullopt;
+}
+
+// A follower is owed the whole run, and a graph that has failed may yet be resumed.
+void ClusterReader::refuse_failed_end() {
+  const bool is_short = stored_ && stored_->plan().failed() && rounds_.first < stored_->plan().options.rounds;
+  const std::string failure = is_short ? stored_->plan().failure : live_ ? live_->failure() : "";
+  if (failure.empty()) return;
+  answer_.emplace();  // Whoever asks again is refused again.
+  throw Failure(fmt::format("output {} ends at round {}, since run {} has failed: {}", name_, rounds_.first,
+                            cluster_.run.name, failure));
 }
 
 bool ClusterReader::is_history_settled() {

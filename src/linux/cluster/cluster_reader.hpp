@@ -23,6 +23,7 @@ class ClusterReader {
   void open();
   void ask_for_more();
   void await_restart();
+  void refuse_failed_end();
   bool is_history_settled();
   void check_history(const Plan& plan);
 

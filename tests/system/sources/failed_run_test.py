@@ -71,6 +71,12 @@ class FailedRun(Nights):
         logged = self.call("read", "--feed", "antenna", "--follow", "--from", first, "--to", end)
         self.assertTrue(logged == counted(first, end))
 
+    def test_a_follower_of_its_output_is_told(self):
+        self.fail_the_graph()
+        done = self.attempt("read", "out", "--follow", "--to", 1000)
+        self.assertEqual(done.returncode, 1)
+        self.assertRegex(done.stderr, "run night has failed: .*the dish is on fire")
+
     def test_a_replay_takes_all_that_it_has_logged(self):
         self.fail_the_graph()
         self.call("stop")
