@@ -14,6 +14,15 @@ Round Trimmer::round_now(const Plan& plan, NodeId node) const {
   return plan.cuts.empty() || is_kept ? 0 : plan.cuts[cuts_.shape().part[node]];
 }
 
+// A new head is told nothing by a writer that has finished. But none ever has more than its window unacknowledged.
+Round Trimmer::heard_by_writer(const Plan& plan, const RunReports& reports, LogId feed) {
+  Round& heard = heard_[feed];
+  if (const Holding* head = reports.holding(plan.logs[feed].tail.head(), feed)) heard = std::max(heard, head->heard);
+  const Round committed = progress_.committed(feed);
+  heard = std::min(heard, committed);
+  return std::max(heard, committed - std::min<Round>(committed, kLogWindowBytes / plan.logs[feed].frame_bytes + 1));
+}
+
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
 // So does input that its node has yet to read, or that its writer may yet resend, to be compared.
 bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, Time now) {
@@ -31,8 +40,7 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, 
     const Round committed = progress_.committed(log);
     Round unwanted = committed - std::min(committed, plan.options.retain);
     if (graph_.is_feed(log)) {
-      const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
-      unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
+      unwanted = std::min(unwanted, heard_by_writer(plan, reports, log));
       unwanted = std::min(unwanted, round_now(plan, graph_.log(log).node));
     }
     unwanted = std::min(unwanted, cuts_.needed_from(part));

@@ -15,12 +15,14 @@ class Trimmer {
 
  private:
   Round round_now(const Plan& plan, NodeId node) const;
+  Round heard_by_writer(const Plan& plan, const RunReports& reports, LogId feed);
 
   const Graph& graph_;
   const Progress& progress_;
   const CutKeeper& cuts_;
   Time turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
+  std::map<LogId, Round> heard_;
 };
 
 }  // namespace tidelock
