@@ -97,12 +97,26 @@ void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t s
   if (!bytes && size <= kMaxInlineReadBytes && !loop_.would_share(size))
     bytes = folder_.read_cached(path, offset, size);
   if (bytes) return loop_.post(life_.guard([done = std::move(done), bytes = std::move(*bytes)] { done(bytes); }));
-  readers_.submit([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
+  read_when_able([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
 }
 
 void FileDisk::read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
                            std::function<void(Buffer)> done) {
-  readers_.submit([this, path, offset, size] { return folder_.read_afresh(path, offset, size); }, std::move(done));
+  read_when_able([this, path, offset, size] { return folder_.read_afresh(path, offset, size); }, std::move(done));
+}
+
+void FileDisk::read_when_able(const std::function<Buffer()>& read, std::function<void(Buffer)> done) {
+  const auto attempt = [read]() -> std::optional<Buffer> {
+    try {
+      return read();
+    } catch (const Failure&) {
+      return std::nullopt;
+    }
+  };
+  readers_.submit(attempt, [this, read, done = std::move(done)](const std::optional<Buffer>& bytes) {
+    if (bytes) return done(*bytes);
+    loop_.after(kFolderRetry, life_.guard([this, read, done] { read_when_able(read, done); }));
+  });
 }
 
 void FileDisk::evict(const std::string& path, std::uint64_t size) {
@@ -174,6 +188,7 @@ void FileDisk::remove_folder(const std::string& folder) {
   };
   going_.try_emplace(folder);
   remover_.submit(remove_all, [this, folder](std::uintmax_t) {
+    folder_.forget_names_in(folder);
     for (const Task& task : std::vector(std::move(going_.extract(folder).mapped()))) task();
   });
 }

@@ -58,6 +58,7 @@ class FileDisk final : public Disk {
   void finish(const std::string& path, DiskResult result);
   bool waits_for_folder(const std::string& path, Task again);
   bool being_removed(const std::string& path) const;
+  void read_when_able(const std::function<Buffer()>& read, std::function<void(Buffer)> done);
   void make_durable(const std::vector<std::string>& paths);
 
   Loop& loop_;

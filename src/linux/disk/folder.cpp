@@ -124,13 +124,13 @@ bool Folder::is_locked(const fs::path& path) {
 }
 
 Buffer Folder::read(const std::string& name, std::uint64_t offset, std::size_t size) const {
-  const Fd file = open_patiently(name, O_RDONLY);
+  const Fd file = open_to_read(name);
   return file ? read_up_to(file, offset, bytes_present(file, offset, size), 0) : Buffer();
 }
 
 Buffer Folder::read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const {
   constexpr std::size_t kLargestPage = 2 * kMiB;  // The kernel drops only pages that lie wholly in the range.
-  const Fd file = open_patiently(name, O_RDONLY);
+  const Fd file = open_to_read(name);
   if (!file) return {};
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   posix_fadvise(file.get(), static_cast<off_t>(offset / kLargestPage * kLargestPage),
@@ -255,6 +255,12 @@ Fd Folder::open_patiently(const std::string& name, int flags, mode_t mode) const
   }
 }
 
+Fd Folder::open_to_read(const std::string& name) const {
+  Fd file = open_patiently(name, O_RDONLY);
+  if (!file && (out_of_descriptors() || errno == ENOMEM)) or_fail(-1, "open " + name);
+  return file;
+}
+
 Fd Folder::create(const std::string& name, int flags, mode_t mode) const {
   flags |= O_CREAT;
   if (Fd file = open_patiently(name, flags, mode); file || errno != ENOENT) return file;
@@ -280,6 +286,11 @@ bool Folder::sync_name(const std::string& name) {
   if (durable_names_.size() >= kMaxDurableNames) durable_names_.clear();
   durable_names_.insert(name);
   return true;
+}
+
+void Folder::forget_names_in(const std::string& folder) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(durable_names_, [&](const std::string& name) { return name.starts_with(folder); });
 }
 
 void Folder::forget_name(const std::string& name) {

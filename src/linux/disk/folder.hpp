@@ -33,7 +33,7 @@ class Folder {
   bool try_lock();
   static bool is_locked(const std::filesystem::path& path);
 
-  // As in Disk.
+  // As in Disk. The reads throw Failure if the process lacks the means to open a file, which says nothing of the file.
   Buffer read(const std::string& name, std::uint64_t offset, std::size_t size) const;
   Buffer read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const;
   bool evict(const std::string& name, std::uint64_t size) const;
@@ -49,6 +49,7 @@ class Folder {
   // The same, but frees a large file's blocks in steps, and first tells `before_step` the size of each.
   void remove_in_steps(const std::string& name, std::uint64_t least_step_bytes,
                        const std::function<void(std::uint64_t)>& before_step);
+  void forget_names_in(const std::string& folder);  // It has been removed, so one of its name must be synced again.
   std::uint64_t free_bytes() const;
 
   // Gives nothing unless all the bytes are in memory already.
@@ -59,6 +60,7 @@ class Folder {
 
  private:
   Fd open_patiently(const std::string& name, int flags, mode_t mode = 0666) const;
+  Fd open_to_read(const std::string& name) const;
   Fd create(const std::string& name, int flags, mode_t mode = 0666) const;
   bool make_folders_for(const std::string& name) const;
   bool sync_name(const std::string& name);

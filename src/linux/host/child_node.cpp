@@ -10,6 +10,9 @@
 namespace tidelock {
 namespace {
 
+// An agent holds many snapshots of each node. A smaller one is copied again if the node goes back to it.
+constexpr std::size_t kWorthADescriptorBytes = 8 * kMiB;
+
 // With huge pages a large state is made four times as fast, and restored twice as fast.
 std::vector<std::string> environment_for(const NodeSpec& node) {
   if (!node.has_large_state()) return {};
@@ -58,16 +61,27 @@ void ChildNode::assign(const Assignment& assignment, const RegionPtr& region, co
   if (!sent) process_->signal(SIGKILL);
 }
 
+// A snapshot that this process has no means to take is lost, so the node goes back, as if it had lacked them itself.
 void ChildNode::drain() {
-  while (auto packet = receive_packet(channel_.get())) {
+  for (;;) {
+    std::optional<Packet> packet;
     std::shared_ptr<Mapping> mapping;
-    const Buffer payload = payload_of(*packet, &mapping);
+    Buffer payload;
+    try {
+      packet = receive_packet(channel_.get());
+      if (!packet) return;
+      payload = payload_of(*packet, &mapping);
+    } catch (const Failure& error) {
+      last_words_ = {NodeExit::Cause::shortage, error.what()};
+      process_->signal(SIGKILL);
+      continue;
+    }
     if (packet->header.kind == Packet::Kind::last_words) {
       last_words_ = {static_cast<NodeExit::Cause>(packet->header.sum), std::string(payload.text())};
       continue;
     }
     std::erase_if(large_snapshots_, [](const auto& large) { return large.expired(); });
-    if (mapping) large_snapshots_.push_back(mapping);
+    if (mapping) payload.size() < kWorthADescriptorBytes ? mapping->close_fd() : large_snapshots_.push_back(mapping);
     on_snapshot({packet->header.cut, node_, packet->header.sum, payload});
   }
 }

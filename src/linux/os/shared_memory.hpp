@@ -18,6 +18,7 @@ class Mapping {
   ~Mapping();
 
   int fd() const { return fd_.get(); }
+  void close_fd() { fd_ = {}; }  // The memory stays.
   std::span<std::byte> bytes() const { return bytes_; }
   // It can be slow, and does nothing before Linux 6.1, or if no huge pages can be had.
   void use_huge_pages() const;

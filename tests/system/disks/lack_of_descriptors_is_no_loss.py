@@ -7,7 +7,6 @@ harmed.
 Right: it waits, and then prints the rest. Seen: it exits 1 with "feed dish has lost every copy of rounds ...", and
 a later read gets them all. With --control the agents keep their descriptors."""
 # Bug: 1402
-# Open: always
 import os
 import resource
 import subprocess

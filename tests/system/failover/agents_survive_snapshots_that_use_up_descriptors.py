@@ -6,7 +6,6 @@ A chain of 300 nodes, each with 80 KiB of state, runs on three agents under `uli
 
 Right: no agent ends by itself, and the run goes on. With --control each state has 4 KiB."""
 # Bug: 1401
-# Open: always
 import sys
 
 from support.lab import Lab, need, until

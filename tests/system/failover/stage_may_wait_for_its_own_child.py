@@ -7,7 +7,6 @@ Right: the cluster saves what `reference` prints. Seen: if the helper exits 0, p
 saved. If it exits 1, as grep does with no match, the node is killed at every start, for ever, and status blames the
 machine's memory. With --control the helper is run with system(), which blocks SIGCHLD."""
 # Bug: 1403
-# Open: always
 import subprocess
 import sys
 
