@@ -1,0 +1,11 @@
+# 1426: with a `--patience` of over 2 s, an antenna that returns loses its first samples to flags
+
+**Open.** With `--patience 5`, 2.3 s of packets that came in order and on time are flags, though the receiver counts them as `taken`. With 3, up to 1.2 s are.
+
+**Promise.** The flags for a silent antenna stop when it sends again (docs/correlator.md).
+
+**Cause.** `Sequencer::settle_first` waits the whole patience at the outage, and shows no sign of life meanwhile. The flags trail the array by a fixed `Attendant::kTrail` of 2 s.
+
+**Test.** `radio/tests/system/attendant/patient_receiver_loses_nothing_at_a_return.py`
+
+**Found by** a tester of the clients and connectors.
