@@ -453,6 +453,7 @@ void overrule(Plan& plan, const Plan& fork) {
       if (!log.epoch_ends.contains(segment.epoch)) continue;
       log.epoch_ends.at(segment.epoch).is_provisional = false;
       log.epoch_ends.at(segment.epoch).heard = 0;
+      log.epoch_ends.at(segment.epoch).guessed_from.clear();
     }
   }
   plan.seen.add(fork.seen);

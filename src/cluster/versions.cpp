@@ -14,6 +14,21 @@ bool belies(const Tail& tail, const EpochEnd& end) {
          tail.seen_end > end.heard_end;
 }
 
+bool disproves_guess(const Tail& tail, const EpochEnd& end) {
+  const auto known = end.guessed_from.find(tail.seen_on);
+  return known != end.guessed_from.end() && tail.seen_end > known->second;
+}
+
+// Whether it has sealed an epoch with rounds that the other's seal did not know of. It need not have served for that.
+bool has_sealed_later(const LogLayout& ours, const LogLayout& theirs) {
+  return std::ranges::any_of(theirs.epoch_ends, [&](const auto& each) {
+    const auto& [epoch, end] = each;
+    const Segment* sealed = ours.find_segment(epoch);
+    const Round known = !end.guessed_from.empty() ? end.round : end.heard != 0 ? end.heard_end : kForever;
+    return sealed != nullptr && sealed->rounds.end > known;
+  });
+}
+
 bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
   const Tail& tail = one.logs[feed].tail;
   const LogLayout& theirs = other.logs[feed];
@@ -25,8 +40,8 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
     if (!end.is_provisional || one.fenced_at == other.fenced_at) return false;
     return (theirs.end_is_guessed && end.round >= theirs.tail.first) || seen_end > end.round;
   };
-  if (theirs.epoch_ends.contains(tail.epoch))
-    return passes_end_of(tail.epoch, written_end) || belies(tail, theirs.epoch_ends.at(tail.epoch));
+  if (const auto end = theirs.epoch_ends.find(tail.epoch); end != theirs.epoch_ends.end())
+    return passes_end_of(tail.epoch, written_end) || belies(tail, end->second) || disproves_guess(tail, end->second);
   if (!other.seen.includes(tail.opened.in)) return one.logs[feed].is_tail_written();
   // There the successor became the tail. What was acknowledged before this disk heard so is in both epochs.
   const auto& next = tail.successor;
@@ -142,6 +157,7 @@ void note_own_version(Plan& plan) {
 
 bool has_feed_beyond(const Plan& one, const Plan& other, LogId feed) {
   return tail_is_beyond(one, other, feed) ||
+         (!other.seen.includes(one.stamp()) && has_sealed_later(one.logs[feed], other.logs[feed])) ||
          (!other.seen.includes(one.last_served()) && segments_are_beyond(one, other, feed));
 }
 

@@ -147,7 +147,10 @@ struct EpochEnd {
   std::uint32_t heard = 0;
   Round heard_end = 0;
   bool is_followed = false;  // In a tombstone: the feed had later rounds, in other epochs.
-  TL_FIELDS(round, is_provisional, is_foreign, is_recovered, heard, heard_end, is_followed)
+  // If `seal --accept-loss` guessed it: every disk that held the epoch, and how much of it the guess knew to be there.
+  // A disk that turns out to have more is heard, since those rounds may have been acknowledged.
+  std::map<DiskId, Round> guessed_from;
+  TL_FIELDS(round, is_provisional, is_foreign, is_recovered, heard, heard_end, is_followed, guessed_from)
   bool operator==(const EpochEnd&) const = default;
 };
 

@@ -16,6 +16,14 @@ std::vector<PlanFileName> files_of(const std::set<PlanFileName>& files, RunId ru
   return {files.lower_bound({run}), files.lower_bound({run, {UINT64_MAX, UINT64_MAX}})};
 }
 
+bool has_guessed_an_end(const Plan& plan, const Plan& of_version) {
+  for (LogId log = 0; log < std::min(plan.logs.size(), of_version.logs.size()); ++log) {
+    const auto end = plan.logs[log].epoch_ends.find(of_version.logs[log].tail.epoch);
+    if (end != plan.logs[log].epoch_ends.end() && !end->second.guessed_from.empty()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, const RunGraphs& graphs)
@@ -76,8 +84,9 @@ void PlanFiles::follow_map() {
     if (is_new && std::ranges::count(planless_, run) == 0) planless_.push_back(run);
     if (!has_read(run, open_[run])) continue;
     // A tail may have been written to since its file was read or saved.
+    const auto is_cut_short = [&plan = plan](const auto& version) { return has_guessed_an_end(plan, *version.second); };
     if (const std::pair now(plan.fenced_at, plan.state == RunState::deleted);
-        std::exchange(open_[run].judged_by, now) != now) {
+        std::exchange(open_[run].judged_by, now) != now || std::ranges::any_of(open_[run].versions, is_cut_short)) {
       for (auto& [file, version] : open_[run].versions) note_seen_ends(*version);
       if (open_[run].followed) note_seen_ends(*open_[run].followed);
     }
@@ -134,6 +143,7 @@ bool PlanFiles::has_read(RunId run, OpenRun& open) {
 
 // A plan does not say whether its open tails were written to.
 void PlanFiles::note_seen_ends(Plan& version) const {
+  for (LogLayout& log : version.logs) log.tail.seen_on = id_;
   for (const FileInfo& file : disk_.list(LogFileName::folder(version.run))) {
     const auto name = LogFileName::parse(file.name);
     if (!name || name->log >= version.logs.size()) continue;
@@ -142,7 +152,6 @@ void PlanFiles::note_seen_ends(Plan& version) const {
     if (name->epoch != log.tail.epoch && !is_successor) continue;
     Round& seen_end = is_successor ? log.tail.successor->seen_end : log.tail.seen_end;
     const ReplicaPlace place{version.run, name->log, name->epoch, log.frame_bytes, name->shard, name->k};
-    log.tail.seen_on = id_;
     if (const Round count = file.size / place.format().record_bytes(); count > 0)
       seen_end = std::max(seen_end, std::min(name->first + count, kForever));
   }

@@ -26,6 +26,18 @@ void note_disks_heard(EpochEnd& end, const Tail& tail, std::span<const Testimony
   }
 }
 
+void note_guess(EpochEnd& end, const Plan& plan, const RunReports& reports, LogId log) {
+  const Tail& tail = plan.logs[log].tail;
+  for (const Member& member : tail.ensemble.members) end.guessed_from[member.disk] = end.round;
+  for (const Holder& holder : tail.as_segment().holders) {
+    Round& known = end.guessed_from.try_emplace(plan.machines[holder.machine].disk, end.round).first->second;
+    if (reports.copy_on(holder, log, tail.epoch) == nullptr) continue;
+    const bool may_be_writing = std::ranges::count(tail.ensemble.members, plan.member(holder.machine)) > 0;
+    const Round files_end = reports.holding(holder.machine, log)->find(tail.epoch, holder.shard)->files_end;
+    known = may_be_writing ? kForever : std::max({known, files_end, tail.copy.end, tail.spared_end, tail.seen_end});
+  }
+}
+
 }  // namespace
 
 LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
@@ -247,6 +259,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
     layout.epoch_ends[tail.epoch] = {last->end, tail.recovered, false, tail.recovered};
   if (layout.is_feed && !is_guessed && !plan_.can_vouch(tail.ensemble))
     note_disks_heard(layout.epoch_ends.at(tail.epoch), tail, *members);
+  if (layout.is_feed && is_guessed) note_guess(layout.epoch_ends.at(tail.epoch), plan_, reports_, log);
   if (!layout.is_feed && proven) {
     EpochEnd end{last->end};
     note_disks_heard(end, tail, *members);
@@ -261,7 +274,9 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   const bool has_heard_enough = tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2;
   if (layout.is_feed && tail.successor && has_heard_enough)
     layout.epoch_ends[tail.successor->epoch] = {last->end, true, false, true};
-  layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered;
+  // A disk that only undoes an earlier guess must not bar the run, as `recover` would.
+  const bool needs_proof = plan_.forked_from != 0 || plan_.served.sequence < reports_.cluster().history.recovered_at;
+  layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered && needs_proof;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   if (!layout.is_feed) take_back(log);
   wake(log, wanted, remedy);

@@ -1,0 +1,123 @@
+// `seal --accept-loss` ends a feed without some of its disks. What those have acknowledged returns with them. Bug 1200.
+#include "support/histories.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+struct AGuessedEnd : Histories {
+  const Group early{"m0", "m2", "m4"};
+  const Group late{"m1", "m3", "m5"};
+  const std::string common = frames({0, kCommon}, 'c');
+  const std::string first = common + frames({kCommon, 600}, 'a');
+  const std::string second = common + frames({kCommon, 500}, 'b');
+
+  // Leaves the feed open on the late machines alone, in an epoch that etcd knows of.
+  void move_to_late_machines() {
+    start(6, options);
+    ASSERT_TRUE(feed({0, kCommon}, common));
+    world.run_for(2s);
+    leave_on(late);
+    world.run_for(10s);
+    ASSERT_EQ(log(kFeed).tail.state, TailState::open);
+  }
+
+  void seal_without_late_machines() {
+    move_to_late_machines();
+    const Etcd::Image snapshot = world.etcd().snapshot();
+    EXPECT_TRUE(feed({kCommon, 600}, first.substr(common.size())));
+    restart_with(snapshot, early);
+    accept_loss();
+    EXPECT_EQ(log(kFeed).tail.first, kCommon);
+  }
+
+  void feed_others() {
+    ASSERT_TRUE(feed({kCommon, 500}, second.substr(common.size())));
+    world.run_for(2s);
+  }
+
+  void expect_both() {
+    world.run_for(20s);
+    const std::vector<std::string> runs = names();
+    ASSERT_THAT(runs, ElementsAre("pair", StartsWith("pair-fork-")));
+    EXPECT_TRUE((std::set{input_of(runs[0]), input_of(runs[1])} == std::set{first, second}));
+  }
+};
+
+TEST_F(AGuessedEnd, LeavesAForkIfTheRunWasFedOtherRounds) {
+  seal_without_late_machines();
+  feed_others();
+  leave_on(all());
+  expect_both();
+  chosen = {"pair"};
+  expect_to_go_on(second);
+}
+
+TEST_F(AGuessedEnd, LeavesAForkIfTheDisksReturnOneByOne) {
+  seal_without_late_machines();
+  feed_others();
+  for (const std::string& name : late) cluster.machine(name).start(), world.run_for(15s);
+  expect_both();
+}
+
+TEST_F(AGuessedEnd, LeavesAForkIfEtcdIsLostAgain) {
+  seal_without_late_machines();
+  feed_others();
+  restart_with({}, all());
+  recover(6);
+  expect_both();
+}
+
+TEST_F(AGuessedEnd, DoesNotOverruleARecoveryThatSealedTheEpochLater) {
+  seal_without_late_machines();
+  feed_others();
+  restart_with({}, late);
+  recover(3);
+  set_standing(early, Standing::forgotten);
+  world.run_for(10s);
+  ASSERT_EQ(log(kFeed).tail.first, 600U);
+  leave_on(all());
+  expect_both();
+}
+
+TEST_F(AGuessedEnd, IsUndoneIfTheRunWasFedNothingElse) {
+  seal_without_late_machines();
+  leave_on(all());
+  world.run_for(20s);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  ASSERT_TRUE(input_of("pair") == first);
+  expect_to_go_on(first);
+}
+
+TEST_F(AGuessedEnd, CanBeGuessedAgainIfOnlyOneDiskReturns) {
+  seal_without_late_machines();
+  cluster.machine("m1").start();
+  world.run_for(20s);
+  if (log(kFeed).tail.state != TailState::open) accept_loss();
+  ASSERT_TRUE(input_of("pair") == first);
+  EXPECT_TRUE(feed({600, 700}));
+}
+
+TEST_F(AGuessedEnd, LeavesAForkIfItsMachinesWereOnlyCutOff) {
+  move_to_late_machines();
+  const auto feeder = client();
+  world.run_for(1s);
+  for (const std::string& name : late) {
+    world.etcd().set_reachable(cluster.machine(name).computer(), false);
+    for (const std::string& other : early)
+      world.fabric().cut(cluster.machine(name).computer(), cluster.machine(other).computer());
+  }
+  ASSERT_TRUE(feed(feeder, {kCommon, 600}, first.substr(common.size())));
+  leave_on(all());
+  world.run_for(10s);
+  accept_loss();
+  feed_others();
+  world.fabric().heal_all();
+  for (const std::string& name : late) world.etcd().set_reachable(cluster.machine(name).computer(), true);
+  expect_both();
+}
+
+}  // namespace
+}  // namespace tidelock::sim
