@@ -16,6 +16,8 @@ struct Options {
   std::string beam;
   SpanOptions span;
   bool follow = false;
+  bool fill_flagged = false;
+  bool allow_saturated = false;
   std::size_t average = 1;
 };
 
@@ -30,6 +32,14 @@ radio::BeamOutput find_beam(const Graph& graph, const std::string& name) {
                   names.empty() ? "`correlator --beam` and `recorrelate --beam` make them" : suggest(name, names)));
 }
 
+std::string describe_saturation(const radio::SigprocWriter& writer, const radio::Correlator& correlator) {
+  const radio::SigprocWriter::Saturation& seen = writer.saturation();
+  return fmt::format(
+      "{} of the file's values were saturated, and so are too small: in samples {} to {}, from {} to {} MHz",
+      seen.values, seen.first_time, seen.last_time, correlator.channel_hz(seen.first_channel) / 1e6,
+      correlator.channel_hz(seen.last_channel) / 1e6);
+}
+
 int write_filterbank(const Options& options) {
   radio::insist(isatty(STDOUT_FILENO) == 0, fmt::format("the file is binary; add > {}.fil", options.beam));
   ClusterLocation cluster = options.cluster;
@@ -39,10 +49,14 @@ int write_filterbank(const Options& options) {
 
   // The span is that of the antennas' samples.
   const auto [from, to] = options.span.resolve(run.plan, run.graph);
-  Rounds rounds =
-      beam.output_rounds({from.value_or(correlator.begins), to.value_or(kForever)}, correlator.transform.cell_rounds());
-  rounds.first = from ? run.kept_from(beam.name, rounds.first) : std::max(rounds.first, run.first_kept(beam.name));
-  radio::SigprocWriter writer(correlator, beam, options.average);
+  const Round cell = correlator.transform.cell_rounds();
+  Rounds rounds = beam.output_rounds({from.value_or(correlator.begins), to.value_or(kForever)}, cell);
+  if (!from) rounds.first = std::max(rounds.first, run.first_kept(beam.name));
+  const Rounds kept = run.kept_from(beam.name, rounds.first);
+  radio::insist(rounds.end <= kept.end,
+                fmt::format("the beam is pinned only for the antennas' rounds up to {}; give that as --to",
+                            (std::max(kept.end, beam.lag) - beam.lag) / cell * cell));
+  radio::SigprocWriter writer(correlator, beam, options.average, options.fill_flagged);
   ClusterReader reader(cluster, beam.name, false, rounds, options.follow);
   for (std::vector<std::byte> bytes; const auto frames = reader.next(); bytes.clear()) {
     for (Round round = frames->first; round < frames->end(); ++round) writer.add(frames->at(round), bytes);
@@ -50,10 +64,14 @@ int write_filterbank(const Options& options) {
   }
   radio::insist(writer.times() > 0, "the beam has no whole sample in that span");
   const std::size_t channels = correlator.transform.kept;
-  fmt::print(stderr,
-             "{}: {} samples of {:g} s in {} channels; {:.2f}% were flagged, and stand at their channel's mean\n",
-             beam.name, writer.times(), writer.sample_seconds(), channels,
-             100 * static_cast<double>(writer.flagged_values()) / static_cast<double>(writer.times() * channels));
+  fmt::print(stderr, "{}: {} samples of {:g} s in {} channels; {:.2f}% were flagged, and stand at {}\n", beam.name,
+             writer.times(), writer.sample_seconds(), channels,
+             100 * static_cast<double>(writer.flagged_values()) / static_cast<double>(writer.times() * channels),
+             options.fill_flagged ? "their channel's mean" : "0");
+  if (writer.saturation().values == 0) return 0;
+  const std::string where = describe_saturation(writer, correlator);
+  if (!options.allow_saturated) throw Failure(where + "; correlate them with a lower gain, or give --allow-saturated");
+  fmt::print(stderr, "{}\n", where);
   return 0;
 }
 
@@ -66,6 +84,10 @@ Action define(CLI::App& app) {
   app.add_option("--average", options->average, "Write the mean of every N samples")
       ->type_name("N")
       ->check(CLI::Range(1, 1 << 30));
+  app.add_flag("--fill-flagged", options->fill_flagged,
+               "Write a flagged value as its channel's mean so far, and not as 0");
+  app.add_flag("--allow-saturated", options->allow_saturated,
+               "Succeed even if saturation has made some values too small");
   return [options] { return write_filterbank(*options); };
 }
 

@@ -24,7 +24,7 @@ void ProductFlags::add_to(CLI::App& app) {
   // Takes carriers and bursts out of the sums. Off, since it also takes out a little noise, and a bright pulse. Turn it
   // on at a site with interference. See journal/observatory/spectral-kurtosis.md.
   app.add_option("--flag-kurtosis", kurtosis_sigmas,
-                 "Flag interference by its spectral kurtosis; 4 suits most sites, and 0 is never")
+                 "Flag carriers and bursts, bright pulses too, by their spectral kurtosis; 4 is usual, and 0 is never")
       ->type_name("SIGMAS")
       ->check((CLI::Range(2.0, 10.0) | CLI::IsMember({"0"})).description(""));
   processor.add_to(app);

@@ -1,5 +1,6 @@
 // A page for the astronomer, beside the agents' page for the operator. It is a reader like any other, so it cannot
 // hold the run up.
+#include <list>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.hpp"
@@ -26,15 +27,45 @@ struct Options {
   std::string http = "127.0.0.1:0";
 };
 
+// Follows one output, and has its last integration.
+class SubBand {
+ public:
+  SubBand(ClientSession& session, const DescribedRun& run, const std::string& output, Round from)
+      : correlator_(radio::Correlator::in(run.graph, output)),
+        integrations_(correlator_),
+        reader_(session.view(), run.plan.find_log(output, false), {std::max(from, run.first_kept(output)), kForever},
+                true) {
+    read_on();
+  }
+
+  std::size_t channels() const { return correlator_.output_channels; }
+  const radio::Integration* last() const { return last_; }
+  bool has_ended() const { return has_ended_; }
+
+ private:
+  void read_on() {
+    reader_.next([this](const std::optional<Frames>& frames) {
+      has_ended_ = !frames;
+      if (has_ended_) return;
+      for (Round round = frames->first; round < frames->end(); ++round) {
+        if (const radio::Integration* integration = integrations_.add(frames->at(round))) last_ = integration;
+      }
+      read_on();
+    });
+  }
+
+  const radio::Correlator correlator_;
+  radio::Integrations integrations_;
+  const radio::Integration* last_ = nullptr;
+  bool has_ended_ = false;
+  ReadClient reader_;
+};
+
 class ArrayPage {
  public:
-  explicit ArrayPage(const radio::Correlator& correlator) : correlator_(correlator), integrations_(correlator) {}
-
-  void add(const Frames& frames) {
-    for (Round round = frames.first; round < frames.end(); ++round) {
-      if (const radio::Integration* integration = integrations_.add(frames.at(round))) last_ = integration;
-    }
-  }
+  // The correlator is that of the first sub-band.
+  ArrayPage(const radio::Correlator& correlator, const std::list<SubBand>& bands)
+      : correlator_(correlator), bands_(bands) {}
 
   HttpResponse answer(const std::string& path) const {
     if (path == "/array.json") return state(std::nullopt);
@@ -50,18 +81,22 @@ class ArrayPage {
 
  private:
   HttpResponse state(std::optional<std::size_t> chosen) const {
-    if (last_ == nullptr) return {.code = 503, .body = Buffer("there is no whole integration yet\n")};
+    if (std::ranges::count(bands_, nullptr, &SubBand::last) > 0)
+      return {.code = 503, .body = Buffer("there is no whole integration yet\n")};
+    const radio::Integration& last = *bands_.front().last();
     std::vector<radio::Reception> by_input(correlator_.inputs.size());
     json spectrum, own_spectrum, inputs;
-    for (std::size_t channel = 0; channel < correlator_.output_channels; ++channel) {
-      radio::Reception all;
-      for (std::size_t input = 0; input < by_input.size(); ++input) {
-        const radio::Reception one = last_->reception(channel, input);
-        all += one;
-        by_input[input] += one;
-        if (input == chosen) own_spectrum.push_back(one.power());
+    for (const SubBand& band : bands_) {
+      for (std::size_t channel = 0; channel < band.channels(); ++channel) {
+        radio::Reception all;
+        for (std::size_t input = 0; input < by_input.size(); ++input) {
+          const radio::Reception one = band.last()->reception(channel, input);
+          all += one;
+          by_input[input] += one;
+          if (input == chosen) own_spectrum.push_back(one.power());
+        }
+        spectrum.push_back(all.power());
       }
-      spectrum.push_back(all.power());
     }
     for (std::size_t input = 0; input < by_input.size(); ++input) {
       const radio::Reception& own = by_input[input];
@@ -71,12 +106,12 @@ class ArrayPage {
                         {"saturated", own.share(own.saturated)}});
     }
     const json all = {
-        {"integration", last_->index},
-        {"unix_s", static_cast<double>(correlator_.observation.start) + correlator_.middle_seconds(last_->index)},
+        {"integration", last.index},
+        {"unix_s", static_cast<double>(correlator_.observation.start) + correlator_.middle_seconds(last.index)},
         {"seconds", static_cast<double>(correlator_.integration_rounds) * correlator_.round_seconds()},
-        {"scan", last_->scan.number},
-        {"field", radio::field_name(last_->scan)},
-        {"intent", radio::kIntents.at(static_cast<std::size_t>(last_->scan.intent))},
+        {"scan", last.scan.number},
+        {"field", radio::field_name(last.scan)},
+        {"intent", radio::kIntents.at(static_cast<std::size_t>(last.scan.intent))},
         {"first_hz", correlator_.channel_hz(0)},
         {"step_hz", correlator_.channel_width_hz()},
         {"spectrum", spectrum},
@@ -86,8 +121,7 @@ class ArrayPage {
   }
 
   const radio::Correlator& correlator_;
-  radio::Integrations integrations_;
-  const radio::Integration* last_ = nullptr;
+  const std::list<SubBand>& bands_;
 };
 
 int serve(const Options& options) {
@@ -96,7 +130,13 @@ int serve(const Options& options) {
   ClientSession session(options.cluster.resolve().read_only());
   session.await_observation();
   const auto correlator = radio::Correlator::in(session.graph(), options.output);
-  ArrayPage page(correlator);
+  const Round saved = session.ask({}).progress();
+  const DescribedRun run{session.view().plan(), session.graph()};
+  const Round back = std::min({saved, 2 * correlator.integration_rounds, run.plan.options.retain / 2});
+  std::list<SubBand> bands;
+  for (const std::string& output : options.output.empty() ? correlator.outputs : std::vector{options.output})
+    bands.emplace_back(session, run, output, saved - back);
+  const ArrayPage page(correlator, bands);
   const HttpServer server(
       session.loop(), std::move(socket), [&](const HttpRequest& request, const HttpServer::Reply& reply) {
         reply(is_loopback(address.host) && !request.is_for_loopback()
@@ -104,28 +144,14 @@ int serve(const Options& options) {
                   : page.answer(request.path));
       });
   fmt::print(stderr, "watch it at http://{}\n", address.text());
-
-  const Round saved = session.ask({}).progress();
-  const DescribedRun run{session.view().plan(), session.graph()};
-  const Round back = std::min({saved, 2 * correlator.integration_rounds, run.plan.options.retain / 2});
-  const Round first = std::max(saved - back, run.first_kept(correlator.output));
-  ReadClient reader(session.view(), run.plan.find_log(correlator.output, false), {first, kForever}, true);
-  bool ended = false;
-  const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
-    ended = !frames;
-    if (ended) return;
-    page.add(*frames);
-    reader.next(take);
-  };
-  reader.next(take);
-  session.run_until([&] { return ended || options.cluster.is_stopped(); });
+  session.run_until([&] { return std::ranges::all_of(bands, &SubBand::has_ended) || options.cluster.is_stopped(); });
   return 0;
 }
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
-  app.add_option("--output", options->output, "Which sub-band, if there are several (default: the first)");
+  app.add_option("--output", options->output, "Only this one of several sub-bands");
   app.add_option("--http", options->http, "Where to serve it (default: a free loopback port)")->type_name("HOST:PORT");
   return [options] { return serve(*options); };
 }

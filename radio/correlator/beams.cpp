@@ -97,11 +97,15 @@ std::string doubt_about(const Beam& beam, const Correlator& correlator) {
   const double baseline_m = std::sqrt(2 * std::abs(squares - dot(mean, mean)));  // The root mean square.
   for (const Scan& scan : correlator.scans) {
     const double chord = std::sqrt(std::abs(2 - 2 * dot(unit_vector(scan.centre), unit_vector(beam.towards))));
-    const double loss = delay_loss(correlator.taps, baseline_m * chord / kLightSpeed * correlator.channel_width_hz());
-    if (scan.intent == Intent::idle || loss <= kMostLoss) continue;
+    const double apart_s = baseline_m * chord / kLightSpeed;
+    const double width_hz = correlator.channel_width_hz();
+    const double by_delay = delay_loss(correlator.taps, apart_s * width_hz);
+    const double fringe_hz = apart_s * kEarthRadiansASecond * correlator.channel_hz(correlator.transform.kept - 1);
+    const double by_fringe = shift_loss(correlator.taps, fringe_hz / width_hz);
+    if (scan.intent == Intent::idle || by_delay + by_fringe <= kMostLoss) continue;
     return fmt::format(
-        "beam '{}' is so far from field '{}' that it could lose {:.0f}% of its power then; give more channels",
-        beam.name, field_name(scan), 100 * std::min(loss, 1.0));
+        "beam '{}' is so far from field '{}' that it could lose {:.0f}% of its power then; give {} channels", beam.name,
+        field_name(scan), 100 * std::min(by_delay + by_fringe, 1.0), by_delay > by_fringe ? "more" : "fewer");
   }
   return {};
 }

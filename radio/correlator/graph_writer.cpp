@@ -252,11 +252,11 @@ class Writer {
     if (design_.beams.empty()) return engine;
     const Node former = {fmt::format("beams{}", number), engine.path};
     link(whole.name, former.name, inputs() * share_bytes(band));
-    add_beam_former(former, band);
+    add_beam_former(former, band, number % division_.time_slices);
     return engine;
   }
 
-  void add_beam_former(const Node& former, std::size_t band) {
+  void add_beam_former(const Node& former, std::size_t band, std::size_t slice) {
     const std::size_t spectra = kSpectraPerRound / division_.time_slices;
     const std::size_t average = design_.beam_average != 0
                                     ? design_.beam_average
@@ -268,10 +268,11 @@ class Writer {
     node(former.name, "tied_beam",
          fmt::format(
              "channels = {}, first_channel = {}, band_channels = {}, real = {}, polarisations = {}, average = {}, "
-             "held_back = {}, lag = {}, control = {}{}",
+             "held_back = {}, lag = {}, control = {}{}{}",
              channels(band), transform_.first_kept + first_channel(band), transform_.channels, design_.real,
              design_.polarisations, average, max_delay() + (design_.taps - 1) * transform_.channels / 2,
-             former.path.delay, design_.control, time_slices()));
+             former.path.delay, design_.control, time_slices(),
+             slice == 0 ? "" : fmt::format(", time_slice = {}", slice)));
     link_control(former);
     const std::size_t bytes = division_.width(band) * spectra / average * sizeof(float);
     for (const Beam& beam : design_.beams) link(former.name, "label_" + beam.name, bytes, spans_.deep);

@@ -31,10 +31,11 @@ double sexagesimal(double units) {
 
 }  // namespace
 
-SigprocWriter::SigprocWriter(Correlator correlator, BeamOutput beam, std::size_t average)
+SigprocWriter::SigprocWriter(Correlator correlator, BeamOutput beam, std::size_t average, bool fills)
     : correlator_(std::move(correlator)),
       beam_(std::move(beam)),
       average_(average),
+      fills_(fills),
       labels_(beam_.name, "beams", beam_.design),
       cell_(kSpectraPerRound / beam_.average * correlator_.transform.kept),
       current_(correlator_.transform.kept),
@@ -103,7 +104,8 @@ void SigprocWriter::add(ByteView frame, std::vector<std::byte>& file) {
 
 void SigprocWriter::add_spectrum(std::span<const float> powers, std::vector<std::byte>& file) {
   for (std::size_t channel = 0; channel < powers.size(); ++channel) {
-    current_[channel].sum += powers[channel];
+    current_[channel].sum += std::abs(powers[channel]);
+    current_[channel].is_saturated |= std::signbit(powers[channel]);
     current_[channel].count += powers[channel] != 0 ? 1 : 0;
   }
   if (++averaged_ < average_) return;
@@ -112,8 +114,11 @@ void SigprocWriter::add_spectrum(std::span<const float> powers, std::vector<std:
     Mean& all = so_far_[channel];
     all = {all.sum + now.sum, all.count + now.count};
     flagged_ += now.count == 0 ? 1 : 0;
-    const Mean& used = now.count > 0 ? now : all;
-    row_[row_.size() - 1 - channel] = used.count > 0 ? static_cast<float>(used.sum / used.count) : 1;
+    const double filler = !fills_ ? 0 : all.count > 0 ? all.sum / all.count : 1;
+    row_[row_.size() - 1 - channel] = static_cast<float>(now.count > 0 ? now.sum / now.count : filler);
+    if (!now.is_saturated) continue;
+    saturation_ = {saturation_.values + 1, std::min(saturation_.first_time, times_), times_,
+                   std::min(saturation_.first_channel, channel), std::max(saturation_.last_channel, channel)};
   }
   append(file, std::as_bytes(std::span(row_)));
   averaged_ = 0;

@@ -5,6 +5,9 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <filesystem>
+#include <list>
+#include <mutex>
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
@@ -44,17 +47,24 @@ void note_signal(int signal) {
 }
 
 void without_interruption(const std::function<void()>& write) {
+  static std::mutex one_at_a_time;
+  const std::lock_guard lock(one_at_a_time);
   if (const int signal = state.fetch_or(kIsWriting)) end_by(signal);
   write();
   if (const int signal = state.fetch_and(~kIsWriting) & ~kIsWriting) end_by(signal);
 }
 
-radio::Exporter::Options export_options(const SetOptions& options, const std::string& run) {
+radio::Exporter::Options export_options(const SetOptions& options, const std::string& run,
+                                        bool lacks_the_start = false) {
   for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
     if (std::signal(signal, note_signal) == SIG_IGN) std::signal(signal, SIG_IGN);
   }
-  return {run, options.to, options.flagging, without_interruption,
-          [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
+  return {run,
+          options.to,
+          options.flagging,
+          without_interruption,
+          [](const std::string& line) { fmt::print(stderr, "{}\n", line); },
+          lacks_the_start};
 }
 
 int export_standard_input(const SetOptions& options) {
@@ -79,23 +89,67 @@ int export_standard_input(const SetOptions& options) {
     throw BadInput(
         fmt::format("the input ends inside a frame; is it output '{}' of this graph?", exporter.correlator().output));
   }
-  exporter.finish();
+  exporter.finish(true);
   return 0;
 }
+
+// night.ms becomes night-visibilities0.ms.
+std::string path_for(const std::string& output, const std::string& given) {
+  std::filesystem::path path = given.substr(0, given.find_last_not_of('/') + 1);
+  return path.replace_filename(fmt::format("{}-{}{}", path.stem().string(), output, path.extension().string()));
+}
+
+class SubBand {
+ public:
+  SubBand(const ClusterLocation& cluster, const DescribedRun& run, const std::string& output, const SetOptions& options)
+      : rounds_(run.kept_from(output, options.from)),
+        is_to_the_end_(rounds_.end == kForever && (options.follow || run.plan.ended() || cluster.is_stopped())),
+        exporter_(radio::Correlator::in(run.graph, output), run.graph,
+                  export_options(options, run.plan.name, rounds_.first > run.began())),
+        reader_(cluster, output, false, rounds_, options.follow) {
+    const RoundSet pinned = run.plan.logs[run.plan.find_log(output, false)].pinned.within({0, rounds_.first});
+    if (!options.from && !pinned.empty())
+      fmt::print(stderr, "pins keep earlier rounds of {}, which --from gives: {}\n", output, pinned.to_string());
+    if (rounds_.end != kForever)
+      fmt::print(stderr, "the pinned rounds of {} end at {}, and so will this\n", output, rounds_.end);
+  }
+
+  Round next_round() const { return rounds_.first; }
+
+  // False once it has finished.
+  bool advance() {
+    const auto frames = reader_.next();
+    if (!frames) return exporter_.finish(is_to_the_end_), false;
+    for (rounds_.first = frames->first; rounds_.first < frames->end(); ++rounds_.first)
+      exporter_.add(frames->at(rounds_.first));
+    return true;
+  }
+
+ private:
+  Rounds rounds_;  // Still to be read.
+  bool is_to_the_end_;
+  radio::Exporter exporter_;
+  ClusterReader reader_;
+};
 
 int export_run(const SetOptions& options) {
   ClusterLocation cluster = options.cluster;
   const DescribedRun run = DescribedRun::at(cluster);
   radio::insist(!run.graph.outputs.empty(),
                 fmt::format("run {} is a recording, and has no visibilities; give --run a guest of it", run.plan.name));
-  radio::Exporter exporter(radio::Correlator::in(run.graph, options.output), run.graph,
-                           export_options(options, run.plan.name));
-  const std::string& output = exporter.correlator().output;
-  ClusterReader reader(cluster, output, false, {run.kept_from(output, options.from), kForever}, options.follow);
-  while (const auto frames = reader.next()) {
-    for (Round round = frames->first; round < frames->end(); ++round) exporter.add(frames->at(round));
+  const std::vector<std::string> outputs = options.output.empty()
+                                               ? radio::Correlator::in(run.graph).outputs
+                                               : std::vector{radio::Correlator::in(run.graph, options.output).output};
+  std::list<SubBand> bands;
+  for (const std::string& output : outputs) {
+    SetOptions own = options;
+    if (outputs.size() > 1) own.to = path_for(output, options.to);
+    bands.emplace_back(cluster, run, output, own);
   }
-  exporter.finish();
+  while (!bands.empty()) {
+    const auto last = std::ranges::min_element(bands, {}, &SubBand::next_round);
+    if (!last->advance()) bands.erase(last);
+  }
   return 0;
 }
 
@@ -107,7 +161,8 @@ Action define_ms(CLI::App& app) {
   app.add_option("--to", options->to,
                  "The Measurement Set to make; with {scan} and perhaps {field} in it, one for each scan")
       ->required();
-  app.add_option("--output", options->output, "If the run has several sub-bands; by default, the first")
+  app.add_option("--output", options->output,
+                 "Only this one of several sub-bands; by default, each gets sets with its name")
       ->excludes(graph);
   app.add_flag("--follow", options->follow, "Wait for more, until the end of the run")->excludes(graph);
   app.add_option("--from", options->from, "The output's first round. Standard input must begin with it")

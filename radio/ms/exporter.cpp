@@ -58,6 +58,9 @@ void Exporter::begin_set(const Scan& scan) {
 
 void Exporter::write(const Integration& integration) {
   if (written_ == 0) begin_set(integration.scan);
+  if (!has_written_ && options_.lacks_the_start &&
+      integration.index * correlator_.integration_rounds > integration.scan.from)
+    lacks_ = "the scan began before these rounds";
   MeasurementSet::Moment& moment = moments_[written_++ % moments_.size()];
   convert(correlator_, integration, options_.flagging, moment);
   await_write();
@@ -81,11 +84,12 @@ void Exporter::close() {
     for (const std::string& line : lines) set_->add_history(line);
     set_->note(origin());
     set_.reset();
-    if (is_by_scan()) std::filesystem::rename(path_while_open(), path_);
+    if (is_by_scan() && lacks_.empty()) std::filesystem::rename(path_while_open(), path_);
   });
   for (const std::string& line : lines) options_.say(line);
   rounds_ = {};
   written_ = 0;
+  lacks_.clear();
 }
 
 std::map<std::string, std::string> Exporter::origin() {
@@ -108,11 +112,15 @@ void Exporter::count_losses(const Integration& integration) {
   }
 }
 
-void Exporter::finish() {
+void Exporter::finish(bool run_has_ended) {
+  if (!run_has_ended && lacks_.empty())
+    lacks_ =
+        fmt::format("the scan had not ended by then; to write it again, remove it and give --from {}", rounds_.first);
   if (written_ > 0) close();
-  insist(has_written_,
-         fmt::format("the input holds no whole integration of a scan; the first is complete by round {}",
-                     correlator_.first_slice(correlator_.scans[0].from / correlator_.integration_rounds + 1)));
+  insist(
+      has_written_,
+      fmt::format("the input holds no whole integration of a scan; the first is complete by round {}",
+                  correlator_.first_slice(divide_up(correlator_.scans[0].from, correlator_.integration_rounds) + 1)));
 }
 
 std::vector<std::string> Exporter::summary() {
@@ -121,6 +129,11 @@ std::vector<std::string> Exporter::summary() {
                   correlator_.output_channels),
       fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}", options_.run,
                   correlator_.output, rounds_.first, rounds_.end, sha256_->so_far())};
+  if (is_by_scan() && !lacks_.empty()) lines.push_back(fmt::format("it stays {}, since {}", path_while_open(), lacks_));
+  if (correlator_.outputs.size() > 1) {
+    lines.push_back(fmt::format("that is one sub-band; all {} channels take {}", correlator_.transform.kept,
+                                fmt::join(correlator_.outputs, ", ")));
+  }
   if (!set_->doubt().empty()) lines.push_back(set_->doubt());
   if (const FeedAngles& feeds = correlator_.feeds; correlator_.polarisations == 2 && feeds != FeedAngles{}) {
     lines.push_back(

@@ -19,6 +19,7 @@ class Exporter {
     Flagging flagging;
     std::function<void(const std::function<void()>&)> guard;  // Carries out each write.
     std::function<void(const std::string&)> say;              // What the user should know of a finished set.
+    bool lacks_the_start = false;                             // The run has made rounds before the first that is added.
   };
 
   // Throws BadInput if the path exists.
@@ -26,7 +27,8 @@ class Exporter {
 
   const Correlator& correlator() const { return correlator_; }
   void add(ByteView frame);
-  void finish();  // Throws BadInput if there was no integration.
+  // Unless the run ends here, its last scan may go on. Throws BadInput if there was no integration.
+  void finish(bool run_has_ended);
 
  private:
   struct Losses {
@@ -56,6 +58,7 @@ class Exporter {
   std::optional<BackgroundSha256> sha256_;
   std::string path_;
   std::uint32_t scan_ = 0;
+  std::string lacks_;  // What part of its scan, in words, if any.
   std::uint64_t written_ = 0;
   std::vector<Losses> losses_;  // By input.
   std::optional<MeasurementSet> set_;

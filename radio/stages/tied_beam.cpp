@@ -6,11 +6,11 @@
 //   params  those of an Observation and a Schedule; `directions`, a right ascension and a declination for each beam;
 //           `positions`, three numbers for each antenna; `polarisations`; `average`; `channels`, `first_channel` and
 //           `band_channels`, which is how many the whole band has; `real`; `held_back`, the samples by which the filter
-//           banks delay; `cell_rounds`; `lag`; `control`; `orders`: see orders.hpp
+//           banks delay; `time_slice`, which of them it has; `cell_rounds`; `lag`; `control`; `orders`: see orders.hpp
 //
 // The filter banks have pointed the antennas at the centre of the scan, and phases alone move a beam from there. The
 // power is the mean of both polarisations, and the receivers' nominal noise is 1 however many inputs are flagged. It is
-// 0 if all are.
+// 0 if all are. Its sign is turned if more than 1 in 1,000 of its values were saturated, since it is then too small.
 #include <algorithm>
 #include <cmath>
 #include <tidelock/processor.hpp>
@@ -28,6 +28,11 @@ namespace {
 
 using Reals = std::vector<double>;
 
+// Weights serve several cells while a phase drifts by no more than this, which costs a beam under 0.02% of its power.
+constexpr double kStillTurns = 4e-3;
+// Beyond this, which costs 0.5%, the parts of a cell get weights of their own.
+constexpr double kMostTurns = 4e-2;
+
 class Beams : public Stage {
  public:
   explicit Beams(const Setup& setup)
@@ -38,6 +43,7 @@ class Beams : public Stage {
         channels_(setup.get("channels")),
         width_(divide_up(channels_, cell_rounds_)),
         spectra_(kSpectraPerRound / time_slices(setup)),
+        first_spectrum_(value_or<std::int64_t>(setup, "time_slice", 0) * spectra_),
         average_(setup.get("average")),
         polarisations_(setup.get("polarisations")),
         channel_hz_(observation_.bandwidth_hz / static_cast<double>(setup.get("band_channels"))),
@@ -70,11 +76,8 @@ class Beams : public Stage {
     const std::size_t first = round % cell_rounds_ * width_;
     for (std::size_t i = 0; i < width_ && first + i < channels_; ++i) {
       const Sample* cells = &step.inputs[0].as<Sample>()[i * positions_.size() * polarisations_ * spectra_];
-      for (std::size_t beam = 0; beam < directions_.size(); ++beam) {
-        detect(cells,
-               std::span(weights_).subspan((beam * channels_ + first + i) * positions_.size(), positions_.size()),
-               &step.ports[beam].as<float>()[i * spectra_ / average_]);
-      }
+      for (std::size_t beam = 0; beam < directions_.size(); ++beam)
+        detect(add_up(cells, beam, first + i), &step.ports[beam].as<float>()[i * spectra_ / average_]);
     }
   }
 
@@ -88,12 +91,23 @@ class Beams : public Stage {
     if (centre_ == centre && cell - first_held_ < hold_) return;
     centre_ = centre;
     const Vector field = unit_vector(centre);
-    hold_ = cells_to_hold(field);
+    const double turns = turns_a_second(field);
+    hold_ = static_cast<std::uint64_t>(std::max(1.0, kStillTurns / std::max(turns, kStillTurns) / cell_seconds()));
     first_held_ = cell - cell % hold_;
-    const double middle = static_cast<double>(first_held_) + static_cast<double>(hold_) / 2;
-    const Earth earth(observation_, site_, middle * cell_seconds() - held_back_s_);
-    const Vector from = earth.apparent(field);
     weights_.clear();
+    std::size_t together = kSpectraPerRound;
+    while (together > 1 && turns * static_cast<double>(together) / channel_hz_ > kMostTurns) together /= 2;
+    part_spectra_ = std::min(together, spectra_);
+    for (std::size_t first = first_spectrum_; first < first_spectrum_ + spectra_; first += part_spectra_) {
+      const double spectra = static_cast<double>(first - first % together) + static_cast<double>(hold_ * together) / 2;
+      add_weights(field,
+                  (static_cast<double>(first_held_) + spectra / kSpectraPerRound) * cell_seconds() - held_back_s_);
+    }
+  }
+
+  void add_weights(const Vector& field, double seconds) {
+    const Earth earth(observation_, site_, seconds);
+    const Vector from = earth.apparent(field);
     for (const Vector& direction : directions_) {
       const Vector to = earth.apparent(direction);
       turns_.clear();
@@ -107,30 +121,45 @@ class Beams : public Stage {
     }
   }
 
-  // A phase that drifts by kStillTurns meanwhile costs a beam under 0.02% of its power.
-  std::uint64_t cells_to_hold(const Vector& field) const {
-    constexpr double kStillTurns = 4e-3;
+  // At most, for any antenna in any beam.
+  double turns_a_second(const Vector& field) const {
     double chord = 0;
     for (const Vector& direction : directions_)
       chord = std::max(chord, std::sqrt(std::abs(2 - 2 * dot(direction, field))));
     const double top_hz = observation_.frequency_hz + observation_.bandwidth_hz;
-    const double turns_a_second = furthest_m_ * chord * kEarthRadiansASecond / kLightSpeed * top_hz;
-    return static_cast<std::uint64_t>(
-        std::max(1.0, kStillTurns / std::max(turns_a_second, kStillTurns) / cell_seconds()));
+    return furthest_m_ * chord * kEarthRadiansASecond / kLightSpeed * top_hz;
   }
 
-  void detect(const Sample* cells, std::span<const Complex> weights, float* powers) const {
-    BeamSums sums;
-    for (std::size_t feed = 0; feed < polarisations_; ++feed)
-      kernels_.add_beam(cells + feed * spectra_, spectra_, polarisations_ * spectra_, weights, sums);
+  BeamSums add_up(const Sample* cells, std::size_t beam, std::size_t channel) const {
+    const auto with_weights_of = [&](std::size_t part) {
+      const auto weights = std::span(weights_).subspan(
+          ((part * directions_.size() + beam) * channels_ + channel) * positions_.size(), positions_.size());
+      BeamSums sums;
+      for (std::size_t feed = 0; feed < polarisations_; ++feed)
+        kernels_.add_beam(cells + feed * spectra_, spectra_, polarisations_ * spectra_, weights, sums);
+      return sums;
+    };
+    BeamSums sums = with_weights_of(0);
+    for (std::size_t first = part_spectra_; first < spectra_; first += part_spectra_) {
+      const BeamSums part = with_weights_of(first / part_spectra_);
+      std::copy_n(&part.power[first], part_spectra_, &sums.power[first]);
+    }
+    return sums;
+  }
+
+  void detect(const BeamSums& sums, float* powers) const {
+    constexpr std::int32_t kOneIn = 1000;
     for (std::size_t first = 0; first < spectra_; first += average_) {
       float power = 0;
       std::int32_t good = 0;
+      std::int32_t saturated = 0;
       for (std::size_t spectrum = first; spectrum < first + average_; ++spectrum) {
         power += sums.power[spectrum];
         good += sums.good[spectrum];
+        saturated += sums.saturated[spectrum];
       }
-      *powers++ = good == 0 ? 0 : power / static_cast<float>(good * kNominalPower);
+      power = good == 0 ? 0 : power / static_cast<float>(good * kNominalPower);
+      *powers++ = saturated * kOneIn > good + saturated ? -power : power;
     }
   }
 
@@ -142,6 +171,7 @@ class Beams : public Stage {
   const std::size_t channels_;
   const std::size_t width_;    // Channels in each round.
   const std::size_t spectra_;  // Of each cell.
+  const std::size_t first_spectrum_;
   const std::size_t average_;
   const std::size_t polarisations_;
   const double channel_hz_;
@@ -154,7 +184,8 @@ class Beams : public Stage {
   std::optional<Direction> centre_;
   std::uint64_t first_held_ = 0;
   std::uint64_t hold_ = 0;
-  std::vector<Complex> weights_;  // [beams][channels][antennas]
+  std::size_t part_spectra_ = 0;
+  std::vector<Complex> weights_;  // [parts of a cell][beams][channels][antennas]
   std::vector<std::pair<Phasor, Phasor>> turns_;
 
   Schedule schedule_;
@@ -207,6 +238,7 @@ StageType tied_beam_type() {
                                       {"real", Kind::boolean, false},
                                       {"held_back", Kind::integer, std::nullopt, 0, 1 << 30},
                                       time_slices_parameter(),
+                                      {"time_slice", Kind::integer, 0, 0, kMaxTimeSlices - 1},
                                       cell_rounds_parameter(),
                                       lag_parameter(),
                                       {"control", Kind::boolean, false},

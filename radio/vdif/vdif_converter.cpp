@@ -19,6 +19,10 @@ constexpr std::uint64_t kMostDamagedAtTheEnd = 4;
 constexpr std::size_t kMostGaps = 65536;
 constexpr const char* kLacksRate = "these VDIF headers do not say how many samples make a second; give --sample-rate";
 
+bool are_flags(ByteView values) {
+  return std::ranges::all_of(values, [](std::byte value) { return value == kFlagByte; });
+}
+
 }  // namespace
 
 std::int64_t start_by_default(const VdifOptions& options, const VdifHeader& first) {
@@ -139,6 +143,8 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
   if (!decoder_.decode(header.format, frame.subspan(header.format.header_bytes), position_of(header), values,
                        clipping_))
     ++counts_.clipped;
+  if (extension.is_verbatim())
+    std::ranges::transform(frame.last(values.size()), values.begin(), [](std::byte code) { return code ^ kFlagByte; });
   unplaced_.emplace_back(position_of(header), std::move(values));
   rate_.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
   check_rate(false);
@@ -219,16 +225,15 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   }
   if (end <= next_) {
     const auto last = static_cast<Round>(end - 1);
-    if (!too_late_ && values.front() != kFlagByte && missing_.covers({last, last + 1}))
-      too_late_ = last / options_.round_bytes;
+    if (!too_late_ && !are_flags(values) && missing_.covers({last, last + 1})) too_late_ = last / options_.round_bytes;
     return void(++counts_.dropped);
   }
   if (const auto same = held_.find(position); same != held_.end()) {
     ++counts_.dropped;
     std::vector<std::byte>& first = same->second.values;
-    if (first.front() == kFlagByte) {
+    if (are_flags(first)) {
       first = std::move(values);
-    } else if (values.front() != kFlagByte && values != first) {
+    } else if (!are_flags(values) && values != first) {
       std::ranges::fill(first, kFlagByte);  // One of the two has a wrong stamp.
     }
     return;
@@ -267,8 +272,8 @@ void VdifConverter::release_first() {
   const Position end = std::min(frame.key() + std::ssize(frame.mapped().values), end_);
   if (end <= next_) return;
   std::vector<std::byte>& values = frame.mapped().values;
-  if (values.front() == kFlagByte) counts_.flagged_bytes += end - next_;
-  if (values.front() != kFlagByte) samples_end_ = end;
+  if (are_flags(values)) counts_.flagged_bytes += end - next_;
+  if (!are_flags(values)) samples_end_ = end;
   values.erase(values.begin(), values.begin() + (next_ - frame.key()));
   values.resize(end - next_);
   placed_.push_back({std::exchange(next_, end), end, std::move(values)});

@@ -11,6 +11,8 @@ namespace {
 // ALMA's has a serial number and the hardware's status, which change nothing about the samples.
 enum Version : std::uint32_t { kNict = 1, kAlma = 2, kVlba = 3, kMultiplexed = 4, kMark5b = 0xAB };
 
+constexpr std::array<std::uint32_t, 4> kVerbatim = {0x54000000, 0x45444954, 0x4B434F4C};  // EDV 0x54, "TIDELOCK".
+
 }  // namespace
 
 VdifExtension::VdifExtension(const VdifFormat& format, ByteView frame, const VdifChoice& choice)
@@ -63,8 +65,17 @@ bool VdifExtension::marks_invalid() const {
   return choice_.channel < format_.channels && (bit >= mask_bits() || (words_[2 + bit / 32] >> bit % 32 & 1) == 0);
 }
 
+bool VdifExtension::is_verbatim() const {
+  return words_ == kVerbatim && format_.bits == 8 && format_.channels == 1 && !choice_.twos_complement &&
+         choice_.lower_sideband != true;
+}
+
+void VdifExtension::mark_verbatim(std::span<std::byte> frame) {
+  std::memcpy(&frame[VdifHeader::kLegacyBytes], kVerbatim.data(), sizeof kVerbatim);
+}
+
 std::string VdifExtension::advice() const {
-  if (version() <= kMultiplexed) return {};
+  if (version() <= kMultiplexed || words_ == kVerbatim) return {};
   return fmt::format("the extended header (EDV {}) is of an unknown version, and is not read", version());
 }
 

@@ -15,6 +15,9 @@ class VdifExtension {
   std::string misfit(std::uint64_t sample_rate) const;
   bool marks_invalid() const;  // The chosen channel.
   std::string advice() const;
+  // A dump says so if its feed has the value -128, which any other frame's code 0 never becomes.
+  bool is_verbatim() const;
+  static void mark_verbatim(std::span<std::byte> frame);
 
  private:
   std::uint32_t version() const { return words_[0] >> 24; }

@@ -109,6 +109,7 @@ struct BadSpectra {
 struct BeamSums {
   float power[kSpectraPerRound] = {};
   std::int32_t good[kSpectraPerRound] = {};
+  std::int32_t saturated[kSpectraPerRound] = {};
 };
 
 struct NoiseKey {
@@ -144,7 +145,8 @@ struct Kernels {
   void (*multiply_few)(std::span<const Series> inputs, Tile* tiles);
   // Adds to each baseline's count the spectra that are bad in both its inputs. `inputs` is in order.
   void (*count_both_bad)(std::span<const BadSpectra> inputs, std::uint32_t* counts);
-  // Adds the power of a weighted sum of inputs, and how many were good. Each has `spectra`, `stride` after the last's.
+  // Adds the power of a weighted sum of inputs, and how many were good or saturated. Each has `spectra`, `stride` after
+  // the last's.
   void (*add_beam)(const Sample* inputs, std::size_t spectra, std::size_t stride, std::span<const Complex> weights,
                    BeamSums& sums);
   // Values `first` and on of the stream that `key` names, times `scale`.

@@ -67,6 +67,7 @@ inline void add_beam(const Sample* inputs, std::size_t spectra, std::size_t stri
   for (std::size_t first = 0; first < spectra; first += kLanes) {
     Complexes sum = {};
     Ints good = load<Ints>(&sums.good[first]);
+    Ints saturated = load<Ints>(&sums.saturated[first]);
     const auto add = [&](const Sample* from, Complex weight) {
       const Ints both = __builtin_convertvector(load<Samples>(from), Ints);
       const Ints re = reinterpret_cast<Ints>(reinterpret_cast<Words>(both) << 24) >> 24;
@@ -74,6 +75,7 @@ inline void add_beam(const Sample* inputs, std::size_t spectra, std::size_t stri
       const Complexes value = {__builtin_convertvector(re & is_good, Floats), __builtin_convertvector(both >> 8 & is_good, Floats)};
       sum = plus(sum, times(value, weight));
       good -= is_good;
+      saturated -= both == static_cast<std::uint8_t>(kSaturated.re);
     };
     std::size_t input = 0;
     for (; input < weights.size() && input * stride + first + kLanes <= end; ++input) add(&inputs[input * stride + first], weights[input]);
@@ -83,6 +85,7 @@ inline void add_beam(const Sample* inputs, std::size_t spectra, std::size_t stri
       add(&last[first], weights[input]);
     }
     store(&sums.good[first], good);
+    store(&sums.saturated[first], saturated);
     store(&sums.power[first], load<Floats>(&sums.power[first]) + (sum.re * sum.re + sum.im * sum.im));
   }
 }

@@ -142,7 +142,11 @@ TEST_P(SameBits, FromBeams) {
     while (rig.round < 20) {
       randomise(rig.input<Sample>(), random_, 127);
       rig.input<Sample>()[rig.round] = rig.round % 2 == 0 ? kFlagged : kSaturated;
-      digest_.step(rig);
+      rig.step();
+      // A saturated value turns the sign of its power, and of no other.
+      const std::size_t spectra = kSpectraPerRound / slices;
+      if (rig.round % 2 != 0) rig.port<float>()[(rig.round / (4 * spectra) * spectra + rig.round % spectra) / 2] *= -1;
+      digest_.bytes(rig.port<std::byte>());
     }
   }
   EXPECT_EQ(digest_.value, 0x411C17663F8F715CU);

@@ -18,17 +18,24 @@ struct DescribedRun {
     return {run->plan(), run->graph()};
   }
 
-  Round first_kept(const std::string& output) const {
-    const Round began = plan.options.rerun ? plan.options.rerun->span.first : 0;
-    return std::max(began, plan.logs[plan.find_log(output, false)].trimmed);
+  Round began() const {
+    const RunOptions& run = plan.options;
+    return run.rerun ? run.rerun->span.first : run.guest ? run.guest->from : 0;
   }
 
-  // Throws BadInput if the output does not go back so far.
-  Round kept_from(const std::string& output, std::optional<Round> wanted) const {
-    const Round first = first_kept(output);
-    if (wanted.value_or(first) < first)
-      throw BadInput(fmt::format("output {} starts at round {}: earlier rounds were trimmed", output, first));
-    return wanted.value_or(first);
+  Round first_kept(const std::string& output) const {
+    return std::max(began(), plan.logs[plan.find_log(output, false)].trimmed);
+  }
+
+  // From that round, or first_kept(), for as long as none is missing. Throws BadInput if it has been trimmed.
+  Rounds kept_from(const std::string& output, std::optional<Round> wanted) const {
+    const LogLayout& log = plan.logs[plan.find_log(output, false)];
+    const Round first = wanted.value_or(first_kept(output));
+    if (first < began())
+      throw BadInput(fmt::format("output {} starts at round {}, where the run began", output, began()));
+    if (!log.keeps({first, first + 1}))
+      throw BadInput(fmt::format("output {} starts at round {}: earlier rounds were trimmed", output, log.trimmed));
+    return {first, log.keeps({first, kForever}) ? kForever : log.pinned.reach(first)};
   }
 
   Plan plan;

@@ -6,7 +6,6 @@ and says that it was trimmed. With --control the run has no retention.
 
 Cause: DescribedRun::kept_from (src/linux/cluster/described_run.hpp) goes by `trimmed`, and not by `pinned`."""
 # Bug: 1421
-# Open: always
 import sys
 
 from support.lab import Lab, design, need, ok, said, until
