@@ -145,7 +145,8 @@ TEST_P(SameBits, FromBeams) {
       rig.step();
       // A saturated value turns the sign of its power, and of no other.
       const std::size_t spectra = kSpectraPerRound / slices;
-      if (rig.round % 2 != 0) rig.port<float>()[(rig.round / (4 * spectra) * spectra + rig.round % spectra) / 2] *= -1;
+      const std::size_t at = rig.round - 1;
+      if (at % 2 != 0) rig.port<float>()[(at / (4 * spectra) * spectra + at % spectra) / 2] *= -1;
       digest_.bytes(rig.port<std::byte>());
     }
   }

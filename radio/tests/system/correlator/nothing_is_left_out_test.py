@@ -83,8 +83,8 @@ class NothingIsLeftOut(Night):
         sky = self.write_sky([dict(ra_deg=173, dec_deg=-50, flux=0.5)])
         for engines in 1, 16:
             self.design("--simulate", "--sky", sky, "--inputs", 4, "--radius", 30e3, "--frequency", 30e9,
-                        "--bandwidth", 1e4, "--channels", 4, "--integration", 8, "--centre=0,-89.9", "--engines", engines,
-                        "--beam", "b:173,-50")
+                        "--bandwidth", 1e4, "--channels", 4, "--integration", 8, "--centre=0,-89.9",
+                        "--engines", engines, "--beam", "b:173,-50")
             cluster = "--dir", self.folder / str(engines)
             tidelock("run", self.graph, *cluster, "--rounds", 1500, "--rate", "max")
             file = tidelock("beam", *cluster, "b", "--from", 100, "--to", 1300)
