@@ -42,7 +42,8 @@ void long_transform(benchmark::State& state) {
 }
 
 void kurtosis(benchmark::State& state) {
-  Rig rig(filter_bank_type(), {antenna_params({{"lag", 0}, {"kurtosis", 10.0}}), {kFrameBytes}, {kFrameBytes}});
+  Rig rig(filter_bank_type(),
+          {antenna_params({{"lag", 0}, {"kurtosis", 10.0}, {"line_blocks", 64}}), {kFrameBytes}, {kFrameBytes}});
   time_rounds(state, rig, 1);
 }
 

@@ -93,6 +93,10 @@ class Writer {
 
   std::size_t max_delay() const { return design_.geometric_delay() + design_.spare_delay; }
 
+  std::size_t line_blocks() const {
+    return LineFinder::blocks_for(design_.observation.bandwidth_hz / static_cast<double>(transform_.channels));
+  }
+
   std::string head() const {
     const Observation& shared = design_.observation;
     std::string text = fmt::format("name = \"correlator\"\nrate = {}\n",
@@ -115,7 +119,8 @@ class Writer {
       text += fmt::format("scan_step = {}\n", design_.scan_step);
     if (design_.begins != 0) text += fmt::format("begins = {}\n", design_.begins);
     if (design_.gain_channels != 0) text += fmt::format("gain_channels = {}\n", design_.gain_channels);
-    if (design_.kurtosis_sigmas != 0) text += fmt::format("kurtosis = {}\n", design_.kurtosis_sigmas);
+    if (design_.kurtosis_sigmas != 0)
+      text += fmt::format("kurtosis = {}\nline_blocks = {}\n", design_.kurtosis_sigmas, line_blocks());
     return design_.beams.empty() ? text : text + beams_head();
   }
 
@@ -293,7 +298,7 @@ class Writer {
   }
 
   Round settling() const {
-    const std::size_t cells = design_.kurtosis_sigmas != 0 ? KurtosisFlagger::kWindowCells : 1;
+    const std::size_t cells = design_.kurtosis_sigmas != 0 ? KurtosisFlagger::cells_remembered(line_blocks()) : 1;
     return cells * transform_.cell_rounds() + divide_up(2 * max_delay() * sizeof(Sample), frame_bytes());
   }
   Round expires() const { return std::llround(design_.observation.lasts_seconds() / design_.round_seconds()); }

@@ -9,7 +9,8 @@
 //           `moving_window`, which very few channels need: the window then follows the remainder of the delay too;
 //           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
 //           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
-//           than its transform does; `kurtosis`, the sigmas beyond which it flags interference
+//           than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `line_blocks`: see
+//           line_finder.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -46,6 +47,8 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
           "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
   return corrections;
 }
+
+std::size_t line_blocks(const Setup& setup) { return value_or<std::int64_t>(setup, "line_blocks", 0); }
 
 // They then cannot share a table with the graph's own gains.
 bool has_foreign_orders(const Setup& setup) { return order_grid(setup).channels != gain_channels(setup); }
@@ -114,7 +117,8 @@ class FilterBank : public Stage {
         schedule_(setup),
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
-    if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0) flagger_.emplace(zoom_.count, sigmas);
+    if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0)
+      flagger_.emplace(zoom_.count, sigmas, line_blocks(setup));
     Calibration own(0, gain_channels(setup));
     for (const Correction& correction : initial_corrections(setup))
       (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
@@ -375,8 +379,10 @@ void check(const Setup& setup) {
 Cost cost(const Setup& setup) {
   const bool flags = value_or(setup, "kurtosis", 0.0) > 0;
   const std::size_t channel_bytes =
-      (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) + (flags ? 16 * KurtosisFlagger::kWindowCells : 0);
-  return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? 0.4 : 0)) * static_cast<double>(setup.input_bytes[0]),
+      (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) +
+      (flags ? 16 * KurtosisFlagger::kWindowCells + LineFinder::channel_bytes(line_blocks(setup)) : 0);
+  return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? line_blocks(setup) > 0 ? 1.4 : 0.4 : 0)) *
+                      static_cast<double>(setup.input_bytes[0]),
           .state_bytes = ring_samples(setup) * sizeof(Sample) + zoom_of(setup).count * channel_bytes};
 }
 
@@ -400,6 +406,7 @@ StageType filter_bank_type() {
       // Takes carriers and bursts out of the sums, for about 1 us a round. Off, since it also takes out a little noise,
       // and a bright pulse. Turn it on at a site with interference. See journal/observatory/spectral-kurtosis.md.
       {"kurtosis", Kind::real, 0.0},
+      {"line_blocks", Kind::integer, 0, 0, LineFinder::kMostBlocks},
       {"max_delay", Kind::integer, 1024, 0, 1 << 26},
       {"gain", Kind::real, 1.0},
       {"phase", Kind::real, 0.0},

@@ -7,6 +7,7 @@ namespace tidelock::radio {
 namespace {
 
 constexpr std::size_t kLeastSpectra = 64;
+constexpr double kMostOfALine = 4;  // Its kurtosis, in a window in which it happens to flare.
 
 // The estimator is skewed, so this takes it for a gamma variable with its variance and skewness, by the cube root of
 // Wilson and Hilferty.
@@ -20,8 +21,9 @@ double kurtosis_at(double spectra, double sigmas) {
 
 }  // namespace
 
-KurtosisFlagger::KurtosisFlagger(std::size_t channels, double sigmas)
+KurtosisFlagger::KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks)
     : limits_(kWindowCells * kSpectraPerRound + 1, {0, 1}), window_(kWindowCells * channels), totals_(channels) {
+  if (line_blocks > 0) lines_.emplace(channels, line_blocks);
   for (std::size_t count = kLeastSpectra; count < limits_.size(); ++count) {
     const auto m = static_cast<double>(count);
     const auto ratio = [&](double from_mean) { return (kurtosis_at(m, from_mean) * (m - 1) / (m + 1) + 1) / m; };
@@ -45,6 +47,7 @@ KurtosisFlagger::Moments KurtosisFlagger::moments_of(const Cell& cell) {
 }
 
 void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
+  if (lines_) lines_->add(cell, channels);
   Moments* oldest = &window_[cell % kWindowCells * totals_.size()];
   for (std::size_t channel = 0; channel < totals_.size(); ++channel, ++oldest) {
     const Moments newest = moments_of(channels[channel]);
@@ -56,6 +59,7 @@ void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
     const auto squares = static_cast<double>(total.squares);
     const double scale = static_cast<double>(total.sum) * total.sum;
     if (squares >= limits.least * scale && squares <= limits.most * scale) continue;
+    if (lines_ && lines_->has_line(channel) && squares * total.count <= (1 + kMostOfALine) * scale) continue;
     // What was saturated is still counted as that, or a gain that is far too high would pass for a carrier.
     for (Sample& value : channels[channel]) value = value == kSaturated ? kSaturated : kFlagged;
   }

@@ -4,7 +4,7 @@
 
 #include <tidelock/stage.hpp>
 
-#include "radio/stages/frames.hpp"
+#include "radio/stages/line_finder.hpp"
 
 namespace tidelock::radio {
 
@@ -13,11 +13,18 @@ class KurtosisFlagger {
  public:
   static constexpr std::size_t kWindowCells = 16;
 
-  // Noise is flagged about as often as a normal variable is `sigmas` from its mean.
-  KurtosisFlagger(std::size_t channels, double sigmas);
+  // Noise is flagged about as often as a normal variable is `sigmas` from its mean. With `line_blocks` for a
+  // LineFinder, a channel that has a line is flagged only for a strong burst.
+  KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks);
+  static std::size_t cells_remembered(std::size_t line_blocks) {
+    return kWindowCells + line_blocks * LineFinder::kBlockCells;
+  }
 
   void flag(std::uint64_t cell, std::span<Cell> channels);  // Call it for every cell, in order.
-  void state(State& state) { state(window_, totals_); }
+  void state(State& state) {
+    state(window_, totals_);
+    if (lines_) lines_->state(state);
+  }
 
  private:
   // Of the power, in whole numbers, so that what leaves the window leaves no trace.
@@ -36,6 +43,7 @@ class KurtosisFlagger {
   std::vector<Limits> limits_;   // By count: of squares / sum^2.
   std::vector<Moments> window_;  // [kWindowCells][channels]
   std::vector<Moments> totals_;
+  std::optional<LineFinder> lines_;
 };
 
 }  // namespace tidelock::radio
