@@ -1,5 +1,6 @@
 // Voltages for a trigger. They come from the feeds' logs, so no graph is waited for.
 #include <fmt/format.h>
+#include <sys/utsname.h>
 
 #include <cmath>
 
@@ -7,6 +8,7 @@
 #include "cli/command.hpp"
 #include "cli/common/any_cluster.hpp"
 #include "cli/common/span_options.hpp"
+#include "core/checksum.hpp"
 #include "linux/cluster/cluster_reader.hpp"
 #include "radio/cli/vdif_flags.hpp"
 #include "radio/correlator/correlator.hpp"
@@ -112,6 +114,16 @@ void write_files(const Options& options, std::vector<Antenna>& antennas, const s
     fmt::print(stderr, "{} flagged values are too scattered for VDIF to flag, and have the lowest code\n", lone_flags);
 }
 
+// A pin that it will remove must be no other dump's. The same command on the same host finds its own again.
+std::string name_of_pin(const Options& options, Rounds span) {
+  std::string name = fmt::format("dump-{}-{}", span.first, span.end);
+  if (!options.unpin) return name;
+  utsname host{};
+  or_fail(uname(&host), "find this host's name");
+  const std::string place = host.nodename + fs::canonical(options.folder).string();
+  return fmt::format("{}-{:08x}", name, checksum(encode(std::tie(place, options.antennas)).view()));
+}
+
 int dump(const Options& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
@@ -124,22 +136,23 @@ int dump(const Options& options) {
   std::vector<Antenna> antennas = choose_antennas(options, session.view().plan(), graph);
   prepare_folder(options.folder);
 
-  const std::string pin = fmt::format("dump-{}-{}", span.first, span.end);
   std::map<RunId, std::string> runs;
   for (const Antenna& antenna : antennas) {
     if (runs.contains(antenna.run)) continue;
-    check_it_has(session.ask({.run = antenna.run, .links_of = kNoLinks}), antennas, span.end);
-    runs[antenna.run] = session.ask({.verb = Verb::pin, .run = antenna.run, .name = pin, .span = span}).name;
+    const Status status = session.ask({.run = antenna.run, .links_of = kNoLinks});
+    check_it_has(status, antennas, span.end);
+    runs[antenna.run] = status.name;
   }
+  const RunId pinned = runs.size() == 1 ? runs.begin()->first : session.view().plan().run;  // A guest's pin holds both.
+  const std::string pin = name_of_pin(options, span);
+  session.ask({.verb = Verb::pin, .run = pinned, .name = pin, .span = span});
   write_files(options, antennas, runs, span);
   fmt::print(stderr, "rounds {} up to {} of {} inputs are in {}\n", span.first, span.end, antennas.size(),
              options.folder);
-  for (const auto& [run, name] : runs) {
-    if (options.unpin) {
-      session.ask({.verb = Verb::unpin, .run = run, .name = pin});
-    } else {
-      fmt::print(stderr, "they stay in the cluster too, until `tidelock unpin --run {} {}`\n", name, pin);
-    }
+  if (options.unpin) {
+    session.ask({.verb = Verb::unpin, .run = pinned, .name = pin});
+  } else {
+    fmt::print(stderr, "they stay in the cluster too, until `tidelock unpin --run {} {}`\n", runs.at(pinned), pin);
   }
   return 0;
 }

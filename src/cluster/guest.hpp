@@ -1,5 +1,5 @@
 // A guest follows the feeds of another run, its host, and logs none of them again. In all else it is an ordinary run.
-// The host knows nothing of it: see journal/observatory/shared-feeds.md.
+// The host knows only of its pins: see journal/observatory/shared-feeds.md.
 #pragma once
 
 #include <algorithm>

@@ -13,15 +13,32 @@
 
 namespace tidelock {
 
+// The pin of a guest whose input a pin on its host keeps; see coordinator/runs/guest_pins.hpp.
+struct PinOwner {
+  RunId guest = 0;
+  Position made;
+  std::string pin;
+  TL_FIELDS(guest, made, pin)
+  bool operator==(const PinOwner&) const = default;
+};
+
 // Rounds of a run that retention leaves alone.
 struct Pin {
+  // What the host keeps for a guest's.
+  enum class Input : std::uint8_t {
+    by_name,  // It was stored before pins had owners. The host's is named GUEST-PIN.
+    held,
+    let_go,
+  };
   Rounds span;               // As asked for.
   Rounds held;               // From the checkpoint before it to the one after.
   std::optional<Round> cut;  // That first one, unless it had been trimmed.
   bool leased = false;       // It lapses unless it is asked for again and again.
   RoundSet unrecorded;       // Stretches within it of which no disk had a record, when all disks were last seen.
   Position made;             // The stamp of the plan that first had it.
-  TL_FIELDS(span, held, cut, leased, unrecorded, made)
+  Input input = Input::by_name;
+  std::optional<PinOwner> owner;
+  TL_FIELDS(span, held, cut, leased, unrecorded, made, input, owner)
   bool operator==(const Pin&) const = default;
 };
 

@@ -6,6 +6,7 @@
 #include "cluster/grace.hpp"
 #include "cluster/pulse.hpp"
 #include "coordinator/checkpoints/pins.hpp"
+#include "coordinator/runs/guest_pins.hpp"
 #include "coordinator/status/describe.hpp"
 #include "core/wire.hpp"
 
@@ -215,6 +216,9 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;
+    Plan* host = plan.options.guest ? next.find(plan.options.guest->host) : nullptr;
+    if (host != nullptr && next.is_in_force(*host))
+      hold_pinned_input(next.runs.at(id), *steering, *host, map().history.next());
     state_.history.note_progress(plan, steering->graph(), steering->progress());
     for (const Accusation& accusation : steering->accusations()) state_.detector.accuse(accusation);
   }

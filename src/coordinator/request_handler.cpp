@@ -5,6 +5,7 @@
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/proof.hpp"
+#include "coordinator/runs/guest_pins.hpp"
 #include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/run_requests.hpp"
@@ -182,7 +183,7 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   }
   OpenRun* run = state_.find(plan.run);
   if (run == nullptr || run->steering() == nullptr) return {};
-  if (request_.verb == Verb::pin || request_.verb == Verb::unpin) return apply_pin(plan, *run, map, next);
+  if (request_.verb == Verb::pin || request_.verb == Verb::unpin) return apply_to_pins(plan, *run, map, next);
   if (request_.log >= plan.logs.size()) return refused_if("the run has no such log");
   if (request_.verb == Verb::seal && request_.log) run->steering()->force_seal(*request_.log, request_.epoch);
   if (request_.verb == Verb::open && request_.log) run->steering()->open_feed(*request_.log);
@@ -275,22 +276,57 @@ std::optional<Outcome> RequestHandler::vet_lenders(const ClusterMap& next, bool 
   return refusal.empty() ? std::nullopt : std::optional(refused_if(refusal));
 }
 
+// It has the run opened. One that is gone for good is not waited for.
+bool RequestHandler::awaits_opening(RunId run, const ClusterMap& map) {
+  const IndexEntry* entry = state_.index.find(run);
+  const Plan* plan = map.find(run);
+  if (plan == nullptr && !state_.index.ready()) return true;
+  if (plan == nullptr && (entry == nullptr || state_.working_set.damaged().contains(run))) return false;
+  if ((plan != nullptr ? plan->state : entry->state) == RunState::deleted) return false;
+  state_.working_set.want(run, kLinger);
+  return plan == nullptr || !map.is_in_force(*plan);
+}
+
+// A guest's pins and its host's change in one write.
+Outcome RequestHandler::apply_to_pins(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next) {
+  const RunId host = plan.options.guest ? plan.options.guest->host : 0;
+  if (host != 0 && awaits_opening(host, map)) return {};
+  Outcome outcome = request_.verb == Verb::pin ? apply_pin(plan, run, map, next) : apply_unpin(plan, map, next);
+  if (map.find(host) == nullptr) return outcome;
+  hold_pinned_input(next.runs.at(plan.run), *run.steering(), next.runs.at(host), map.history.next());
+  if (outcome.kind != Result::done) return outcome;
+  if (!host_version_) host_version_ = map.runs.at(host).version.sequence;
+  const RunReports::Saves saves = RunReports(state_.detector, map, host).saves(*host_version_);
+  return done_if(saves.enough() || saves.awaited == 0);
+}
+
+Outcome RequestHandler::apply_unpin(const Plan& plan, const ClusterMap& map, Proposal& next) {
+  const auto present = plan.pins.find(request_.name);
+  if (present == plan.pins.end() || carried_out_) return await_disks(plan, map);
+  if (const std::optional<PinOwner>& owner = present->second.owner) {
+    if (awaits_opening(owner->guest, map)) return {};
+    if (Plan* guest = next.find(owner->guest)) let_input_go(*owner, *guest, plan.run);
+  }
+  next.runs.at(plan.run).pins.erase(request_.name);
+  return {};
+}
+
 Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next) {
   const auto present = plan.pins.find(request_.name);
-  if (request_.verb == Verb::unpin) {
-    if (present == plan.pins.end() || carried_out_) return await_disks(plan, map);
-    next.runs.at(plan.run).pins.erase(request_.name);
-    return {};
-  }
   if (const std::optional<Rerun>& rerun = plan.options.rerun) {  // Its lender knows nothing of it once it is closed.
     const IndexEntry* lender = state_.index.find(rerun->feeds);
     return refused_if(fmt::format("run {} has no input of its own, and its outputs are never trimmed; pin run {}",
                                   plan.name, lender != nullptr ? lender->name : rerun->source_name));
   }
   run.renew_lease(request_.name);
-  const bool is_there = present != plan.pins.end() && (present->second.span == request_.span.within({0, kForever}) ||
-                                                       (present->second.leased && request_.leased));
-  if (is_there || carried_out_) return await_disks(plan, map);
+  const bool is_there =
+      present != plan.pins.end() && !present->second.owner &&
+      (present->second.span == request_.span.within({0, kForever}) || (present->second.leased && request_.leased));
+  if ((is_there && present->second.input != Pin::Input::let_go) || carried_out_) return await_disks(plan, map);
+  if (const Plan* host = plan.options.guest && !request_.leased ? next.find(plan.options.guest->host) : nullptr) {
+    if (std::string reason = why_input_is_gone(*plan.options.guest, *host, request_.span); !reason.empty())
+      return refused_if(std::move(reason));
+  }
   if (!plan.has_started()) {
     if (plan.ended()) return refused_if("that run ended before it had started");
     if (is_about_to_give_up_a_disk(map)) return {};

@@ -36,6 +36,9 @@ class RequestHandler {
   Outcome try_once(const ClusterMap& map, Proposal& next);
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);
+  bool awaits_opening(RunId run, const ClusterMap& map);
+  Outcome apply_to_pins(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
+  Outcome apply_unpin(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
   std::optional<Outcome> vet_lenders(const ClusterMap& next, bool is_resumed);
   std::optional<Outcome> vet_deletion(const Plan& plan, const ClusterMap& map);
@@ -54,6 +57,7 @@ class RequestHandler {
   std::uint64_t stop_order_ = UINT64_MAX;                 // As first proposed. Any later order stands in for it.
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
   std::optional<std::pair<std::uint64_t, Position>> last_submission_;  // The plan's at the last look, and its stamp.
+  std::optional<Sequence> host_version_;                               // In which a guest's host has the order too.
   bool has_seen_graph_ = false;
   bool looking_for_graph_ = false;
   Lifetime life_;

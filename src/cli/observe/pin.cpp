@@ -29,9 +29,6 @@ std::string describe_start(const Status& status, const Pin& pin) {
   return "but the checkpoint before them is gone: they can be read and re-analysed, and not audited";
 }
 
-// A guest's input is kept by a second pin, on its host.
-std::string name_on_host(const Status& guest, const std::string& pin) { return guest.name + "-" + pin; }
-
 int pin(const Options& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
@@ -44,16 +41,6 @@ int pin(const Options& options) {
       name_of_run(options.name.empty() ? fmt::format("{}-{}", span.first, span.end) : options.name, {});
   const Status status = session.ask({.verb = Verb::pin, .name = name, .span = span});
   if (!status.pins.contains(name)) throw Failure("somebody has removed the pin already");
-  if (const std::optional<Guest>& guest = status.options.guest) {
-    const Rounds input = status.pins.at(name).held;
-    try {
-      if (!session.ask({.run = guest->host}).pins.contains(name_on_host(status, name)))
-        session.ask({.verb = Verb::pin, .run = guest->host, .name = name_on_host(status, name), .span = input});
-    } catch (const BadInput&) {
-      session.ask({.verb = Verb::unpin, .run = status.run, .name = name});
-      throw;
-    }
-  }
   fmt::print(stderr, "{}: rounds {} up to {} stay, {}\n", status.name, span.first, span.end,
              describe_start(status, status.pins.at(name)));
   fmt::print("{}\n", name);
@@ -66,9 +53,6 @@ int unpin(const Options& options) {
   const Status status = session.run_status();
   if (!status.pins.contains(options.name))
     throw BadInput(fmt::format("run {} has no pin named {}; `tidelock status` lists them", status.name, options.name));
-  const std::optional<Guest>& guest = status.options.guest;
-  if (guest && std::ranges::count(session.ask({Verb::list}).runs, guest->host, &RunSummary::run) > 0)
-    session.ask({.verb = Verb::unpin, .run = guest->host, .name = name_on_host(status, options.name)});
   session.ask({.verb = Verb::unpin, .run = status.run, .name = options.name});
   return 0;
 }

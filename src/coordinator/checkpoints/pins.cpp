@@ -5,7 +5,7 @@
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kMostPins = 1000;
+constexpr int kMostPins = 1000;
 
 const LogLayout* first_to_lack(const Plan& plan, Rounds rounds, bool only_feeds) {
   const auto lacks = [&](const LogLayout& log) { return (log.is_feed || !only_feeds) && !log.keeps(rounds); };
@@ -27,17 +27,26 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallb
     span = span.within({std::ranges::max(plan.logs, {}, &LogLayout::trimmed).trimmed, kForever});
   if (request.name.empty() || span.empty()) return "a pin needs a name, and at least one round";
   if (plan.pins.contains(request.name)) {
-    if (plan.pins.at(request.name).span == span) return {};
+    Pin& present = plan.pins.at(request.name);
+    if (present.owner)
+      return fmt::format("run {} already has a pin named {}, for a guest; choose another --name", plan.name,
+                         request.name);
+    if (present.span == span) {
+      present.input = Pin::Input::held;
+      return {};
+    }
     return fmt::format("run {} already has a pin named {}, on other rounds", plan.name, request.name);
   }
-  if (plan.pins.size() >= kMostPins) return fmt::format("a run has at most {} pins", kMostPins);
+  if (std::ranges::count_if(plan.pins, [](const auto& each) { return !each.second.owner; }) >= kMostPins)
+    return fmt::format("a run has at most {} pins", kMostPins);
   if (const LogLayout* log = first_to_lack(plan, span, false))
     return fmt::format("{} starts at round {}: earlier rounds were trimmed", log->title(), log->trimmed);
 
   // Input without its checkpoint is still worth keeping.
   const std::optional<Round> cut = start_for(span, kept, plan);
   const Round first = cut.value_or(std::min(fallback, span.first - std::min(span.first, kept.depth)));
-  plan.pins[request.name] = {span, kept.held(first, span.end), cut, request.leased, {}, plan.stamp_at(position)};
+  plan.pins[request.name] = {
+      span, kept.held(first, span.end), cut, request.leased, {}, plan.stamp_at(position), Pin::Input::held};
   return {};
 }
 

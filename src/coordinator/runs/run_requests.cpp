@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "cluster/reconcile.hpp"
+#include "coordinator/runs/guest_pins.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/schedule.hpp"
 
@@ -119,6 +120,8 @@ std::string remove(Plan& plan, ClusterMap& map, Duration unix_time) {
   }
   plan = plan.tombstone(map.next_order(plan, unix_time));
   plan.leaves_a_fork = leaves_a_fork;
+  for (auto& [run, other] : map.runs)
+    release_unpinned_input(plan, other);  // A fork goes with the pins that it inherited.
   return {};
 }
 
