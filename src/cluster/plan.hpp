@@ -144,12 +144,13 @@ struct Plan : Directory {
   std::vector<Generation> cells;              // By node; see cell_with().
   std::vector<Round> passed;                  // By part: no later than `cuts`, and the new cells' readers are past it.
   std::set<NodeId> displaced;                 // A fault sent them from home, and they return only if that gains.
+  bool host_was_rescheduled = false;          // Of a guest, whose schedule is its host's.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes, patience_ms, moved_in, cells, passed, displaced)
+            source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -163,7 +164,9 @@ struct Plan : Directory {
   Position stamp() const { return stamp_at(version); }
   Position last_served() const { return unproven ? served : stamp(); }
   bool has_started() const { return !placement.empty(); }
-  bool has_had_one_schedule() const { return submission == run || (submission == kept_schedule && submission != 0); }
+  bool has_had_one_schedule() const {
+    return !host_was_rescheduled && (submission == run || (submission == kept_schedule && submission != 0));
+  }
   bool awaits_comparison() const { return options.replay && !is_confirmed; }
   bool is_audit() const { return options.rerun && options.rerun->audit; }
   // A replay that has ended needs its input again once some of its output has to be computed anew.

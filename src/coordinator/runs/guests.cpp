@@ -26,6 +26,7 @@ bool has_changed_history(const Plan& plan, const Ties& ties) {
 }
 
 void follow_schedule(Plan& plan, const Plan& host) {
+  plan.host_was_rescheduled |= host.state != RunState::deleted && !host.has_had_one_schedule();
   if (plan.ended() || host.origin_unix_ns == 0) return;
   if (std::exchange(plan.options.clock.rate, host.options.clock.rate) != host.options.clock.rate) plan.halt();
   plan.origin_unix_ns = host.origin_unix_ns;
