@@ -2,7 +2,7 @@
 
 #include "client/read_client.hpp"
 #include "core/checksum.hpp"
-#include "graph/cut.hpp"
+#include "graph/late_start.hpp"
 #include "node/audit.hpp"
 #include "reference/reference.hpp"
 #include "world/violation.hpp"
@@ -55,9 +55,12 @@ void Visit::break_down_in(Round round) {
 
 void Visit::judge(LogId log, Round round, ByteView frame) {
   if (!reference_) {
-    const CutShape shape = cut_shape(graph);
+    Graph roomy = graph;  // The right bytes are those of any other bounds.
+    for (LinkSpec& link : roomy.links) link.bound += 1000;
+    const Round from = options.guest.value().from;
+    const std::vector<Round> starts = stage_starts(roomy, from - std::min(from, longest_lead(roomy)));
     for (NodeId node = 0; node < graph.nodes.size(); ++node)
-      confine(sound_graph_.nodes[node], {shape.round_at(node, options.guest.value().cut()), kForever});
+      confine(sound_graph_.nodes[node], {starts[node], kForever});
     reference_.emplace(
         sound_graph_, cluster_.workload().catalog,
         [this](LogId feed, Round at, std::span<std::byte> to) { fill_feed(graph.log(feed).name, at, to); });

@@ -5,6 +5,7 @@
 #include "archive/export.hpp"
 #include "archive/extent.hpp"
 #include "archive/records.hpp"
+#include "graph/late_start.hpp"
 
 namespace tidelock::archive {
 namespace {
@@ -15,6 +16,7 @@ class Planner {
       : observation_(observation),
         graph_(observation.graph()),
         shape_(cut_shape(graph_)),
+        running_(first_running_cuts(graph_, shape_, observation.plan().options.begins())),
         span_(span),
         floor_(floor),
         end_(span.end) {}
@@ -74,6 +76,7 @@ class Planner {
   }
 
   bool logs_allow(PartId part, Round cut) const {
+    if (cut < running_[part]) return false;
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       if (shape_.part[graph_.log(log).node] != part) continue;
       const Rounds rounds = rounds_of(log, cut);
@@ -156,6 +159,7 @@ class Planner {
   SavedObservation& observation_;
   const Graph& graph_;
   CutShape shape_;
+  std::vector<Round> running_;  // By part. An archive's stages all run from its first checkpoint on.
   Span span_;
   Round floor_;
   Round end_;
@@ -170,7 +174,8 @@ class Planner {
 
 std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor) {
   const CutShape shape = cut_shape(graph);
-  std::vector<Round> cuts(shape.parts, floor);
+  std::vector<Round> cuts = first_running_cuts(graph, shape, run.options.begins());
+  for (Round& cut : cuts) cut = std::max(cut, floor);
   for (LogId log = 0; log < graph.log_count(); ++log) {
     const RoundSet gone = run.logs[log].kept({0, kForever}).missing({0, kForever});
     if (gone.empty()) continue;

@@ -2,16 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "client/rerun_planner.hpp"
+#include "graph/late_start.hpp"
 
 namespace tidelock {
 
 Guest plan_guest(const Graph& graph, const Plan& host, const Graph& hosts_graph) {
   Guest guest{.host = host.run,
               .host_name = host.name,
-              .lead = longest_lead(graph, cut_shape(graph)),
+              .lead = longest_lead(graph) + idle_lead(graph, cut_shape(graph)),
               .start = start_time_of(hosts_graph),
-              .rate = hosts_graph.rate};
+              .rate = hosts_graph.rate,
+              .stage_lead = longest_lead(graph)};
   std::vector<std::string> offered;
   for (const LogLayout& theirs : host.logs) {
     if (!theirs.is_feed) break;

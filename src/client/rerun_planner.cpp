@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "graph/late_start.hpp"
 #include "graph/load.hpp"
 
 namespace tidelock {
@@ -18,6 +19,7 @@ std::string meaning_but_for_code(Graph graph) {
   graph.plugins.clear();
   graph.rate = 0;
   for (NodeSpec& node : graph.nodes) node.machine.clear();
+  for (LinkSpec& link : graph.links) link.bound = 0;
   return meaning_of(std::move(graph));
 }
 
@@ -95,7 +97,8 @@ class Planner {
       if (log.is_feed && feed != graph.feeds.end()) feed_ends_[feed->node] = log.committed;
     }
     if (fits_) return;
-    kept_.depth = longest_lead(graph, shape_);
+    kept_.depth = longest_lead(graph);
+    idle_lead_ = idle_lead(graph, shape_);
     kept_.first_outputs = last_of(kept_.first) + kept_.depth;  // New stages start at the same cut in every part.
   }
 
@@ -132,8 +135,9 @@ class Planner {
   }
 
   RunOptions options(Rounds span) const {
-    const std::optional<Round> cut =
+    const std::optional<Round> start =
         at_checkpoint_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
+    const std::optional<Round> cut = start ? std::optional(*start - std::min(*start, idle_lead_)) : std::nullopt;
     // A replay's checkpoints lead to the right bytes only from where its own span began.
     const RunOptions& run = source_.options;
     const bool is_unsettled = fits_ && span.first < (run.rerun   ? run.rerun->span.first
@@ -145,6 +149,7 @@ class Planner {
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
     const std::vector<Round> cuts = fits_ ? kept_.cuts_at(*cut, shape_.parts) : std::vector(shape_.parts, *cut);
     Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, asked_, cuts, !fits_ || cut == kept_.blank};
+    rerun.begins = fits_ ? run.begins() : *start;
     if (lender_.options.guest) rerun.host = lender_.options.guest->host;
     // An audit goes on to the end of the stretch, if that is kept, to see that it arrives at the checkpoint there.
     const Round most = std::min({source_.progress(), std::max(span.end, kept_until(lender_, true, *cut)),
@@ -205,7 +210,7 @@ class Planner {
 
   Round earliest() const {
     const std::optional<Rerun>& rerun = source_.options.rerun;
-    const Round input = first_input();
+    const Round input = first_input() == 0 ? 0 : first_input() + idle_lead_;
     const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : input;
     if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
     const bool outputs_matter = audit_ || rerun;
@@ -246,41 +251,11 @@ class Planner {
   bool audit_;
   bool fits_;  // The source's checkpoints do.
   bool at_checkpoint_;
+  Round idle_lead_ = 0;
   std::vector<Round> feed_ends_;  // By node.
 };
 
 }  // namespace
-
-// Paths through loops are not searched: none is longer than the delays into all the nodes in and behind them.
-Round longest_lead(const Graph& graph, const CutShape& shape) {
-  std::vector<Round> lead = shape.offset;
-  std::vector<std::size_t> awaited(graph.nodes.size());
-  for (const LinkSpec& link : graph.links) awaited[link.to] += link.from != link.to ? 1 : 0;
-  std::vector<NodeId> ready;
-  for (NodeId node = 0; node < awaited.size(); ++node) {
-    if (awaited[node] == 0) ready.push_back(node);
-  }
-  for (std::size_t i = 0; i < ready.size(); ++i) {
-    for (const LinkId id : graph.nodes[ready[i]].links) {
-      const LinkSpec& link = graph.links[id];
-      if (link.from == link.to) continue;
-      lead[link.to] = std::max(lead[link.to], lead[link.from] + link.delay);
-      if (--awaited[link.to] == 0) ready.push_back(link.to);
-    }
-  }
-  std::vector<Round> within_loops(graph.nodes.size());
-  Round into_loops = 0;
-  for (const LinkSpec& link : graph.links) {
-    if (awaited[link.from] == 0 || link.from == link.to) continue;
-    within_loops[link.to] = std::max<Round>(within_loops[link.to], link.delay);
-    into_loops = std::max({into_loops, lead[link.from], lead[link.to]});
-  }
-  const Round past_loops = std::reduce(within_loops.begin(), within_loops.end(), into_loops);
-  Round most = shape.depth();
-  for (const LogSpec& output : graph.outputs)
-    most = std::max(most, awaited[output.node] == 0 ? lead[output.node] : past_loops);
-  return most;
-}
 
 Status with_shared_feeds(Status guest, const Status& host) {
   for (const LogStatus& theirs : host.logs) {
@@ -295,7 +270,8 @@ Status with_shared_feeds(Status guest, const Status& host) {
 }
 
 bool checkpoints_fit(const Graph& original, const Graph& graph) {
-  return meaning_but_for_code(graph) == meaning_but_for_code(original);
+  return meaning_but_for_code(graph) == meaning_but_for_code(original) &&
+         cut_shape(graph).offset == cut_shape(original).offset;
 }
 
 std::string missed_machine(const Status& status) {

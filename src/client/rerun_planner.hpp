@@ -23,13 +23,11 @@ struct Original {
   Status feeds;  // Of the run that has its feeds: itself, unless it is a replay.
 };
 
-// How long after a cut new stages need until every output has input by every path. Until then some link gives zeros.
-Round longest_lead(const Graph& graph, const CutShape& shape);
-
 // The status of a guest, as though the feeds that it follows were its own.
 Status with_shared_feeds(Status guest, const Status& host);
 
-// They do unless `graph` differs from the original in more than its plugins' code. Otherwise its stages start new.
+// They do unless `graph` differs from the original in more than its plugins' code, and bounds that leave its cuts as
+// they are. Otherwise its stages start new.
 bool checkpoints_fit(const Graph& original, const Graph& graph);
 
 // The name of one that is down, and may have a checkpoint that no other has. Empty if there is none.

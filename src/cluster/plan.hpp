@@ -46,6 +46,8 @@ struct RunOptions {
 
   // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
   bool is_original() const { return !replay && !rerun; }
+  // See graph/late_start.hpp.
+  Round begins() const { return rerun ? rerun->begins : guest ? guest->begins() : 0; }
   // The runs whose logs it reads. A borrowed log is that of the first which has one of its own like it.
   std::vector<RunId> lenders() const;
 };

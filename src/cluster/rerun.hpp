@@ -60,12 +60,14 @@ struct Rerun {
   RunId host = 0;           // Of `feeds`, if that is a guest.
   std::uint32_t seats = 0;  // How many machines from `seat` on it is first placed on, or 0 for all.
   Round input_end = kForever;  // It reads no feed from there on. Outputs go further, by what the links hold.
+  Round begins = 0;            // See graph/late_start.hpp. It is the source's, if that one's checkpoints fit.
   TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code, host, seats,
-            input_end)
+            input_end, begins)
   bool operator==(const Rerun&) const = default;
   Round cut() const { return last_of(cuts); }
   void check() const {
-    well_formed(cut() < kForever && span.end <= kForever && (blank || cut() > 0), "an absurd re-run");
+    well_formed(cut() < kForever && begins < kForever && span.end <= kForever && (blank || cut() > 0),
+                "an absurd re-run");
   }
 };
 

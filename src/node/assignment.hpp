@@ -57,8 +57,9 @@ struct Assignment {
   double nodes_per_core = 0;
   std::optional<Outlet> outlet;
   bool blank = false;  // There is no snapshot, though the cut is not 0: the stage starts new, and its links with zeros.
-  Round replays_to = 0;  // Its neighbours have gone on, so until this round it runs as fast as it can.
-  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet, blank, replays_to)
+  Round replays_to = 0;    // Its neighbours have gone on, so until this round it runs as fast as it can.
+  Round stage_starts = 0;  // Until this round it writes zeros; see graph/late_start.hpp.
+  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet, blank, replays_to, stage_starts)
 
   // The nodes that the scheduler keeps on one core with this one.
   Bells branch() const {

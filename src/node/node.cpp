@@ -221,7 +221,11 @@ void Node::run_unbroken(Round end) {
   while (round_ < end) {
     const Step step{round_, input_frames_, port_frames_, type_.most_rounds > 1 ? next_step_rounds(end) : 1};
     control_.busy.store(Busy::stepping, kRelaxed);
-    stage_->step(step);
+    if (round_ >= assignment_.stage_starts) {
+      stage_->step(step);
+    } else {
+      for (const PortFrame& frame : port_frames_) std::memset(frame.data, 0, frame.size * step.rounds);
+    }
     control_.busy.store(Busy::no, kRelaxed);
     if (fingerprints_ != nullptr) audit(setup_, *fingerprints_, step);
     written_.add(step);
@@ -237,6 +241,7 @@ void Node::run_unbroken(Round end) {
 Round Node::next_step_rounds(Round end) const {
   const Round most = std::min<Round>(type_.most_rounds, kMostRoundsInAStep);
   end = std::min({end, cut_round_, stretch_end_});
+  if (round_ < assignment_.stage_starts) end = std::min(end, assignment_.stage_starts);
   if (died_in_ && round_ < *died_in_ + most) end = std::min(end, std::max(*died_in_, round_ + 1));
   return std::min(end - round_, most);
 }

@@ -3,6 +3,7 @@
 #include "agent/cell/crowding.hpp"
 #include "agent/cell/history.hpp"
 #include "agent/cell/watchers.hpp"
+#include "graph/late_start.hpp"
 #include "link/loans.hpp"
 #include "link/scheduler.hpp"
 
@@ -173,12 +174,14 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
             .incarnation = plan.machines[self].incarnation} {
   if (plan.options.rerun) ceiling = 0;  // Until the coordinator says how far it may go.
   const Crowding crowding(graph, plan, self);
+  const std::vector<Round> starts = stage_starts(graph, plan.options.begins());
   for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
     if (plan.cell_with(node) != relay.cell()) continue;
     nodes[node] = {plan.generation, plan.cuts[shape.part[node]], end_of(plan, graph, node), plan.clock(),
                    kFirstNodeBell + relay.node_count++};
     nodes[node].nodes_per_core = crowding.nodes_per_core;
     nodes[node].blank = nodes[node].cut == plan.blank_cut();
+    nodes[node].stage_starts = starts[node];
     if (node < plan.furthest.size() && plan.has_kept_cells()) nodes[node].replays_to = plan.furthest[node];
   }
   add_rings(graph, shape, plan, *this);

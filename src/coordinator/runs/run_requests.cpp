@@ -14,7 +14,7 @@ std::string why_not_resumed(const Request& request, const Plan& plan) {
     const Rerun rerun = options.rerun.value_or(Rerun{});
     const Guest guest = options.guest.value_or(Guest{});
     return std::tuple(options.synthetic, options.replay, rerun.source, rerun.audit, rerun.span, guest.host, guest.from,
-                      guest.lead, guest.feeds);
+                      guest.feeds);
   };
   const bool same_feeds = purpose(plan.options) == purpose(request.options);
   const auto has_other_code = [](const RunOptions& options) { return options.rerun && options.rerun->other_code; };
@@ -71,7 +71,11 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   // Its feeds have kept to the schedule, so the graph must catch up with them.
   const bool keeps_its_origin =
       plan.state == RunState::failed_but_logging && plan.options.clock == request.options.clock;
-  if (!keeps_its_start(plan)) plan.options = request.options;
+  if (!keeps_its_start(plan)) {
+    std::optional<Guest> guest = plan.options.guest;  // It keeps its beginning, whichever release chose that.
+    plan.options = request.options;
+    plan.options.guest = std::move(guest);
+  }
   if (!unchanged) {
     plan.halt();
     if (!keeps_its_origin) plan.origin_unix_ns = 0;
