@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/status.hpp"
 #include "graph/late_start.hpp"
 
 namespace tidelock {

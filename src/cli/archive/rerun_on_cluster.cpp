@@ -114,6 +114,20 @@ void keep_built_in_code(const Graph& original, Graph& graph) {
   }
 }
 
+// Bounds shape the cuts, and so decide whether a checkpoint fits. They must not decide whether stages start new.
+void keep_cuts(const Graph& original, Graph& graph) {
+  if (cut_shape(graph).offset == cut_shape(original).offset) return;
+  std::tie(graph.links, graph.text) = std::tie(original.links, original.text);
+  fmt::print(stderr, "the links keep the run's bounds, since its checkpoints do not fit those of this graph\n");
+}
+
+Graph with_bounds_of(const Graph& other, Graph graph) {
+  for (LinkId id = 0; id < std::min(graph.links.size(), other.links.size()); ++id) {
+    if (graph.links[id].delay == other.links[id].delay) graph.links[id].bound = other.links[id].bound;
+  }
+  return graph;
+}
+
 // A run that is to be repeated, and the graph to do that with.
 class Rerunner {
  public:
@@ -129,9 +143,13 @@ class Rerunner {
     if (!options.graph.empty()) {
       LoadedGraph loaded =
           options.graph_text.empty() ? load_graph(options.graph) : load_graph(options.graph_text, options.graph);
-      fits = differs_only_in_code(original_.graph, session.view().plan().options.rerun.has_value(), loaded);
+      const std::optional<RunOptions> begun = options_of(options.name);
+      const bool began_new = begun && begun->rerun && begun->stride == 0;  // Or it would have the source's stride.
+      fits = differs_only_in_code(began_new ? original_.graph : with_bounds_of(loaded.graph, original_.graph),
+                                  session.view().plan().options.rerun.has_value(), loaded);
       graph_ = std::move(loaded.graph);
       for (const Instrument* instrument : Instrument::all()) instrument->check_host(graph_, original_.graph);
+      if (fits) keep_cuts(original_.graph, graph_);
       if (fits && !options.other_code) keep_built_in_code(original_.graph, graph_);
     }
     if (graph_.outputs.empty()) {
@@ -157,7 +175,7 @@ class Rerunner {
       std::vector<RunOptions> pieces = plan_reruns(original_, graph_, wish_);
       for (RunOptions& piece : pieces) piece.rerun->other_code = other_built_ins_;
       try {
-        const Graph graph = graph_from(pieces[0].rerun->cut());
+        const Graph graph = graph_from(pieces[0].rerun->begins);
         requests.assign(pieces.size(), session_.prepare(graph, name_of(0), pieces[0], kPatience));
         for (std::size_t i = 1; i < pieces.size(); ++i) {
           requests[i].submission = session_.loop().random() | 1;
@@ -178,10 +196,7 @@ class Rerunner {
 
   // An end that was left open moves with a live run, so the same command keeps the span that it was given at first.
   void resume(const std::string& name) {
-    const std::vector<RunSummary> runs = session_.ask({Verb::list}).runs;
-    const auto named = std::ranges::find(runs, name, &RunSummary::name);
-    if (named == runs.end()) return;
-    const std::optional<Rerun> rerun = status_of(session_, named->run).options.rerun;
+    const std::optional<Rerun> rerun = options_of(name).value_or(RunOptions{}).rerun;
     if (rerun && rerun->source == source_ && rerun->asked == wish_.asked()) keep_whole(rerun->span);
   }
 
@@ -211,6 +226,12 @@ class Rerunner {
                       "bring that back, or give --from {}",
                       original_.status.name, *first, away, *first));
     }
+  }
+
+  std::optional<RunOptions> options_of(const std::string& name) {
+    const std::vector<RunSummary> runs = session_.ask({Verb::list}).runs;
+    const auto named = std::ranges::find(runs, name, &RunSummary::name);
+    return named == runs.end() ? std::nullopt : std::optional(status_of(session_, named->run).options);
   }
 
   Graph graph_from(Round cut) {
