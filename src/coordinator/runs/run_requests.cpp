@@ -74,7 +74,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   if (!keeps_its_start(plan)) {
     std::optional<Guest> guest = plan.options.guest;  // It keeps its beginning, whichever release chose that.
     plan.options = request.options;
-    plan.options.guest = std::move(guest);
+    if (guest) plan.options.guest = std::move(guest);
   }
   if (!unchanged) {
     plan.halt();

@@ -13,6 +13,7 @@ from support.lab.guests import RECORDING, GuestLab, two_paths
 
 SKY = ["--name", "sky", "--retain", 4000, "--checkpoint-every", 100]
 SPAN = ["--from", 1000, "--to", 1500]
+INNER = ["--from", 1100, "--to", 1500]
 
 
 def leave_behind(c: GuestLab) -> None:
@@ -21,9 +22,10 @@ def leave_behind(c: GuestLab) -> None:
     c.follow("late", "--from", 1000, "--to", 1001)
     c.follow("twin", *SPAN)
     c.follow("core")
-    c.must("replay", "--run", "sky", "--name", "again", "--graph", c.file("again", two_paths(64)), *SPAN)
+    c.must("replay", "--run", "sky", "--name", "again", "--graph", c.file("again", two_paths(64)), *INNER)
     for pin in ("twin", "start", 1000, 1500), ("core", "burst", 3000, 3200), ("core", "transit", 20000, 20200):
         assert c.pin(*pin).returncode == 0
+    assert c.pin("sky", "lead", 800, 1000).returncode == 0
     c.trim_past(4000, "core")
     c.feed_to(15000, "core")
     time.sleep(15)  # Until those that have ended are closed.
@@ -37,9 +39,9 @@ def go_on(c: GuestLab) -> None:
     c.run(*SKY)
     c.fed = 15000
     c.trim_past(21000, "core")
-    assert c.pins("sky") == ["core-burst", "core-transit", "twin-start"] and not c.has_input(17000, 17001)
+    assert c.pins("sky") == ["core-burst", "core-transit", "lead", "twin-start"] and not c.has_input(17000, 17001)
     assert c.audits("core", "--from", 3000, "--to", 3200) and c.audits("core", "--from", 20000, "--to", 20200)
-    assert c.audits("twin", *SPAN) and c.audits("again", *SPAN)
+    assert c.audits("twin", *SPAN) and c.audits("again", *INNER)
 
     c.follow("late", *SPAN)
     assert c.must("read", "--run", "late", "out", "--follow", *SPAN) == c.must("read", "--run", "twin", "out", *SPAN)
@@ -49,7 +51,8 @@ def go_on(c: GuestLab) -> None:
 
     c.must("unpin", "--run", "twin", "start")
     c.must("unpin", "--run", "core", "transit")
-    assert c.pins("sky") == ["core-burst"] and until(lambda: not c.has_input(1000, 1500)) and c.has_input(3000, 3200)
+    assert c.pins("sky") == ["core-burst", "lead"]
+    assert until(lambda: not c.has_input(1000, 1500)) and c.has_input(3000, 3200)
 
 
 with GuestLab() as lab:
