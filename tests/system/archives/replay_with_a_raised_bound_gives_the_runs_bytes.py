@@ -3,7 +3,6 @@
 A span is replayed through the run's own graph, with one bound raised. The stages start new, and not from the run's
 checkpoint, so every round has other bytes. With --control the rate is raised instead."""
 # Bug: 1443
-# Open: always
 import os
 import sys
 
