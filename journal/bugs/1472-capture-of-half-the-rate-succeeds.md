@@ -1,0 +1,11 @@
+# 1472: A capture of half the rate is logged at the wrong times, with exit code 0
+
+**Open.** Of ten seconds with EDV 1 headers, `receive --pcap` squeezes two into the first half of their seconds, leaves eight out as malformed, and exits 0. Its line of counts does name the rate. This is what remains of [1235](1235-half-the-rate-is-squeezed.md).
+
+**Promise.** Exit code 0 means that the feed has all of a capture (docs/digitisers.md). Another rate is refused (docs/correlator.md).
+
+**Cause.** `VdifDepacketiser::take` holds nothing back and only counts a misfit. Neither the first pass over the capture nor `vouch_for` looks at that count.
+
+**Test.** `radio/tests/system/captures/capture_of_half_the_rate_is_refused.py`
+
+**Found by** a tester of the fixes to the inputs.
