@@ -1,0 +1,11 @@
+# 1476: A header behind a `#` is still ignored in silence
+
+**Open.** Once the first 16 scans under `# time field dec ra` are commented out, the two angles are swapped, with exit code 0. So they are under `# time field dec ra intent notes`. East and north are swapped under `# name north east elevation`, and feet pass for metres under `# antenna name east(ft) north(ft) up(ft)`.
+
+**Promise.** A header may name the columns in any order, also behind a `#` (docs/correlator.md).
+
+**Cause.** `for_each_row` keeps only the last 16 comments. One with a word too many, or with one unknown title, is passed over though it contradicts the usual reading.
+
+**Test.** `radio/tests/system/correlator/header_behind_a_hash_is_never_ignored.py`
+
+**Found by** a tester of the fixes to the inputs.
