@@ -76,8 +76,12 @@ Plan Plan::tombstone(std::uint64_t order) const {
 }
 
 bool Plan::is_replay_to_be_mended() const {
-  return options.rerun && !is_audit() && !failed() && ended() &&
-         std::ranges::any_of(logs, [](const LogLayout& log) { return !log.lost.empty() || !log.recompute.empty(); });
+  const auto lacks_a_holder = [&](const Segment& segment) {
+    return std::ranges::any_of(segment.holders, [&](const Holder& holder) { return !machines[holder.machine].up; });
+  };
+  return options.rerun && !is_audit() && !failed() && ended() && std::ranges::any_of(logs, [&](const LogLayout& log) {
+           return !log.lost.empty() || !log.recompute.empty() || std::ranges::any_of(log.sealed, lacks_a_holder);
+         });
 }
 
 std::optional<Round> Plan::blank_cut() const {

@@ -64,6 +64,8 @@ struct Rerun {
   TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code, host, seats,
             input_end, begins)
   bool operator==(const Rerun&) const = default;
+  // Whether it goes back to that cut by its source's record. A replay has its own for those after its first.
+  bool borrows_record(Round at) const { return audit || at <= cut(); }
   Round cut() const { return last_of(cuts); }
   void check() const {
     well_formed(cut() < kForever && begins < kForever && span.end <= kForever && (blank || cut() > 0),

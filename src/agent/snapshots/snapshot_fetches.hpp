@@ -61,8 +61,10 @@ class SnapshotFetches {
       done_(order, std::move(snapshots));
     };
     requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source],
-                          order.lent && plan_.options.rerun ? plan_.options.rerun->source : plan_.run, order.cut,
-                          order.nodes, done, came_short_.contains(key_of(order)),
+                          order.lent && plan_.options.rerun && plan_.options.rerun->borrows_record(order.cut)
+                              ? plan_.options.rerun->source
+                              : plan_.run,
+                          order.cut, order.nodes, done, came_short_.contains(key_of(order)),
                           idle ? std::move(idle.mapped().connection) : nullptr);
   }
 

@@ -60,9 +60,10 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
 }
 
 void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress,
-                       const std::vector<Shelf>& records, const CutKeeper* lender) {
+                       const std::vector<Shelf>& records, const CutKeeper* lender,
+                       const std::vector<Shelf>& lent_records) {
   gather(plan, reports);
-  borrow(plan, progress, records);
+  borrow(plan, progress, records, lent_records);
   if (plan.options.rerun && has_input_ && lender != nullptr) borrow_retained(plan, *lender);
   const std::size_t without_input = copies_to_trim(plan, reports, false, late_until_.size());
   const std::size_t with_input = copies_to_trim(plan, reports, true, late_until_.size());
@@ -202,9 +203,10 @@ void CutKeeper::add_lent_copy(Round cut, NodeId node, MachineId machine) {
   has_borrowed_ = true;
 }
 
-// A replay needs only its first. An audit goes back to the last checkpoint that it is known to have reached. From any
-// other it would go on with the recorded states, and lose the difference that its own may have had. Any other run has
-// checkpoints for the rounds that it retains, and goes back to a pin's record for output before those.
+// A replay needs the first that still has its input. An audit goes back to the last checkpoint that it is known to have
+// reached. From any other it would go on with the recorded states, and lose the difference that its own may have had.
+// Any other run has checkpoints for the rounds that it retains, and goes back to a pin's record for output before
+// those.
 std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Progress& progress) const {
   std::set<Round> cuts;
   if (!plan.options.rerun) {
@@ -216,15 +218,21 @@ std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Pr
     const Round first = plan.options.rerun->cuts[id];
     cuts = {first, plan.is_audit() ? std::max(first, progress.audited_cut(shape_, plan.stride)) : first};
     if (plan.is_audit() && !plan.cuts.empty()) cuts.insert(plan.cuts[id]);
+    for (const LogId log : parts_[id].logs) {
+      if (graph_->is_feed(log) && plan.is_replay_to_be_mended())
+        cuts.insert((plan.logs[log].trimmed + plan.stride - 1) / plan.stride * plan.stride);
+    }
   }
   std::erase_if(cuts, [&](Round cut) { return cut == plan.blank_cut() || cut % plan.stride != 0; });
   return cuts;
 }
 
-void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records) {
+void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records,
+                       const std::vector<Shelf>& lent_records) {
   for (PartId id = 0; id < parts_.size(); ++id) {
     for (const Round cut : recorded_starts(id, plan, progress)) {
-      for (const Shelf& shelf : records) {
+      const bool is_lent = plan.options.rerun && plan.options.rerun->borrows_record(cut);
+      for (const Shelf& shelf : is_lent ? lent_records : records) {
         if (!shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
         for (const NodeId node : shelf.nodes) {
           if (node < shape_.part.size() && shape_.part[node] == id) add_lent_copy(cut, node, shelf.machine);
@@ -307,7 +315,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   }
   if (!has_input_) part.starts.clear();
   part.best_start = part.usable = part.starts.empty() ? std::nullopt : std::optional(part.starts.back());
-  if (part.usable) add_pinned_starts(part, plan);
+  if (part.usable || (has_input_ && plan.ended())) add_pinned_starts(part, plan);
   for (const Round cut : part.starts) {
     const auto is_ahead = [&](LogId log) {
       return shape_.round_at(graph_->log(log).node, cut) <= plan.logs[log].recompute.next(0);
@@ -326,7 +334,7 @@ void CutKeeper::add_pinned_starts(Part& part, const Plan& plan) const {
     const auto retained = std::ranges::lower_bound(part.directive.retained, pin.held.first);
     if (!cut && retained != part.directive.retained.end() && *retained + shape_.depth() <= pin.span.first)
       cut = *retained;
-    if (!cut || cut > part.usable) continue;
+    if (!cut || cut > part.usable.value_or(kForever)) continue;
     if (cut == plan.blank_cut() || part.has_whole(*cut)) starts.insert(*cut);
   }
   part.starts.assign(starts.begin(), starts.end());

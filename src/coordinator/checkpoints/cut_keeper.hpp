@@ -24,10 +24,11 @@ class CutKeeper {
 
   // That of a re-run is no longer held for it once it has ended.
   void set_has_input(bool has_input) { has_input_ = has_input; }
-  // It can also start from some of the `records` of stretches: its own, or if it is a re-run its source's. A re-run can
-  // start from the `lender`'s retained cuts too.
+  // It can also start from some of its `records` of stretches. A re-run can start from its source's too, and from the
+  // `lender`'s retained cuts.
   void update(const Plan& plan, const RunReports& reports, const Progress& progress,
-              const std::vector<Shelf>& records = {}, const CutKeeper* lender = nullptr);
+              const std::vector<Shelf>& records = {}, const CutKeeper* lender = nullptr,
+              const std::vector<Shelf>& lent_records = {});
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
@@ -114,7 +115,8 @@ class CutKeeper {
   void remove_copies(const StoredCut& stored, MachineId machine);
   void add_lent_copy(Round cut, NodeId node, MachineId machine);
   std::set<Round> recorded_starts(PartId id, const Plan& plan, const Progress& progress) const;
-  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records);
+  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records,
+              const std::vector<Shelf>& lent_records);
   void borrow_retained(const Plan& plan, const CutKeeper& lender);
   bool logs_allow(const Part& part, const Plan& plan, Round cut, const std::function<Round(LogId)>& saved) const;
   void note_late_keepers();

@@ -75,7 +75,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
   has_failed_ &= plan.failed();
   bool can_rewind = may_replay(plan);
-  for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= cuts.usable(part).has_value();
+  for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= !cuts.starts(part).empty();
   std::vector<RoundSet> gaps;
   std::set<PartId> changed;
   std::set<PartId> astray;  // Its present replay cannot reach what is wanted.
@@ -115,7 +115,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const bool is_bounded = feeds_are_known(plan) && (ceiling < plan.most_rounds || is_fed(*graph_, log));
     // Rounds that a disk has brought back are sooner copied, and one new round would shut them out.
     const bool catches_up =
-        !layout.returned && can_rewind && is_bounded && reach_from(*cuts.usable(part)).end >= ceiling;
+        !layout.returned && can_rewind && is_bounded && reach_from(cuts.starts(part).back()).end >= ceiling;
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
     if (owed_end > std::exchange(layout.owed_end, owed_end)) plan.halt();
   }

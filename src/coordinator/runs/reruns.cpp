@@ -37,10 +37,10 @@ std::string other_history(const Plan& borrower, const Plan& feeds) {
       borrower.name, feeds.name);
 }
 
-std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host) {
+std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host, Round first) {
   if (std::string reason = other_history(source, feeds); !reason.empty()) return reason;
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
-  const Rounds input{rerun.cut(), std::min(end, rerun.input_end)};
+  const Rounds input{first, std::min(end, rerun.input_end)};
   if (host != nullptr && feeds.options.guest) {
     if (std::string reason = why_host_is_lost(feeds, *host); !reason.empty()) return reason;
     if (std::string reason = obstacle(*host, true, input, feeds.options.guest); !reason.empty()) return reason;
@@ -72,7 +72,8 @@ const Plan* borrower_of(RunId run, const ClusterMap& map) {
 // A replay needs no output, so where there are no feeds only its checkpoint shows that trimming has overtaken it.
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
   const Plan& source = map.runs.at(rerun.source);
-  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host)); !reason.empty())
+  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host), rerun.cut());
+      !reason.empty())
     return reason;
   const StretchId id = rerun.cut() / source.stride;
   if (rerun.blank || rerun.cuts == source.first_cuts() || source.stretches_wanted().covers({id, id + 1})) return {};
@@ -85,7 +86,10 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
     return "the re-run was planned for another graph";
   if (!has_lenders(rerun, ties)) return {};
   if (std::string reason = other_history(plan, *ties.feeds); !reason.empty() && !ties.feeds->unproven) return reason;
-  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host); !reason.empty()) return reason;
+  Round first = rerun.cut();
+  for (LogId feed = 0; feed < plan.logs.size() && graph.is_feed(feed) && plan.ended(); ++feed)
+    first = std::max(first, plan.logs[feed].trimmed);
+  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host, first); !reason.empty()) return reason;
   for (const LogLayout& log : plan.logs) {
     const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;
     const bool is_shared = log.is_feed && ties.host != nullptr && ties.host->find_same_log(log);
@@ -99,6 +103,21 @@ bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, con
   if (!plan.ended()) return true;
   return plan.is_replay_to_be_mended() && has_lenders(*plan.options.rerun, ties) && !ties.feeds->unproven &&
          why_rerun_fails(plan, graph, shape, ties).empty();
+}
+
+void follow_lenders(Plan& plan, const Graph& graph, const Ties& ties) {
+  if (!plan.is_replay_to_be_mended() || !has_lenders(*plan.options.rerun, ties)) return;
+  const Round end = std::min(std::ranges::max(plan.options.rerun->ends), plan.options.rerun->input_end);
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    LogLayout& log = plan.logs[feed];
+    const Plan* lender = ties.feeds->find_same_log(log) ? ties.feeds : ties.host;
+    const std::optional<LogId> theirs = lender != nullptr ? lender->find_same_log(log) : std::nullopt;
+    if (!theirs) continue;
+    const RoundSet gone = lender->logs[*theirs].kept({log.trimmed, end}).missing(Rounds{log.trimmed, end});
+    if (gone.empty()) continue;
+    log.trimmed = log.tail.first = gone.end();
+    if (plan.computes()) plan.halt();
+  }
 }
 
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {

@@ -17,6 +17,8 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
 
 // Whether a re-run may compute. One that has ended may only to mend its output, and if its input is still there.
 bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties);
+// Nothing holds an ended replay's input. One that is to be mended notes where that now begins.
+void follow_lenders(Plan& plan, const Graph& graph, const Ties& ties);
 
 // Makes the logs of a re-run that has just started begin where it does.
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape);

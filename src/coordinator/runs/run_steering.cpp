@@ -59,9 +59,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
   stretches_.update(plan, reports);
-  const StretchKeeper* records = plan.options.rerun ? ties.stretches : &stretches_;
+  follow_lenders(plan, *graph_, ties);
   cuts_.set_has_input(has_input(plan, ties));
-  cuts_.update(plan, reports, progress_, records != nullptr ? records->shelves() : std::vector<Shelf>{}, ties.cuts);
+  cuts_.update(plan, reports, progress_, stretches_.shelves(), ties.cuts,
+               ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 

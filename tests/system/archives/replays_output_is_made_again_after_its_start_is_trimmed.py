@@ -3,7 +3,6 @@
 That run trims the replay's first rounds. A late round of the replay, whose input and checkpoint are left, then rots
 on every disk, and is called lost. With --control nothing is trimmed."""
 # Bug: 1441
-# Open: always
 import os
 import sys
 

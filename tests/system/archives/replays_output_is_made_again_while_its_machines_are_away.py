@@ -3,7 +3,6 @@
 The three machines that have an ended replay's output are switched off. Four others are up, and have its input, but
 nothing is computed, and `read` waits. With --control the same graph ran as a guest."""
 # Bug: 1445
-# Open: always
 import os
 import sys
 

@@ -3,7 +3,6 @@
 A guest is pinned and stopped, and its host trims on past the guest's end. One pinned round then rots on every disk.
 It is called lost, though the pin has kept its checkpoint and its input. With --control the host trims no further."""
 # Bug: 1440
-# Open: always
 import os
 import sys
 
