@@ -565,4 +565,85 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1102: A head that had only paused ended the one receiver that had the samples](bugs/1102-paused-head-loses-its-samples.md)
 - [1103: Status showed fewer rounds after a restart than the stopped folder had](bugs/1103-count-falls-when-a-folder-restarts.md)
 - [1150: A sound coordinator is deposed when all the other agents restart](bugs/1150-lone-coordinator-is-deposed.md)
-- [1151: A run that is stopped while an output catches up gets ahead of its rate](bugs/1151-stopped-run-outruns-its-rate.md)
+- [1151: A run that is stopped while an output catches up gets ahead of its rate](bugs/1151-stopped-run-outruns-its-rate.md) **(open)**
+- [1200: Acknowledged rounds were replaced by another history's, with every disk intact](bugs/1200-forced-seal-replaced-acknowledged-rounds.md)
+- [1201: A delayed, interrupted order undid the next](bugs/1201-interrupted-order.md)
+- [1203: With the other racks full, every copy ended in one rack, under a safe status](bugs/1203-all-copies-end-in-one-rack.md)
+- [1204: Two guests' pins shared one on the host](bugs/1204-guests-pins-share-a-name.md)
+- [1205: A refused `pin` of a guest removed the pin that was there](bugs/1205-refused-pin-removes-a-pin.md)
+- [1206: `feed --vdif` acknowledged a file of which it had logged nothing](bugs/1206-feed-acknowledges-a-dropped-file.md)
+- [1207: A pause of the head's agent lost samples that its receiver held](bugs/1207-paused-agent-loses-live-samples.md)
+- [1208: A receiver with a short hold dropped samples while it waited for its standby](bugs/1208-short-hold-overflows.md)
+- [1209: A stream in several files lost samples at each seam, with exit code 0](bugs/1209-samples-are-lost-at-each-seam.md)
+- [1210: Packets that had come by both of two paths were flagged](bugs/1210-packet-of-both-paths-is-flagged.md)
+- [1212: A guest's pin of rounds to come stopped its host's trimming](bugs/1212-guests-pin-to-come.md)
+- [1216: An archive in a group's folder started its sources, and its plugins needed no signature](bugs/1216-sticky-archive-starts-its-sources.md)
+- [1230: A bound changed the bytes of a guest](bugs/1230-bounds-change-a-late-start.md)
+- [1231: A large state in shared memory was saved torn](bugs/1231-shared-state-is-saved-torn.md)
+- [1232: A time named other rounds of a guest once its host had resumed](bugs/1232-times-of-a-guest.md)
+- [1233: Two streams of one host were logged as a mixture](bugs/1233-two-streams-of-one-host-are-mixed.md)
+- [1234: Bytes that were no samples were logged from a damaged VDIF frame](bugs/1234-cut-vdif-frame-is-logged.md)
+- [1235: VDIF of half the feed's rate was squeezed into the first half of each second](bugs/1235-half-the-rate-is-squeezed.md)
+- [1236: a second correlation observed a scan that had been cancelled](bugs/1236-a-cancelled-scan-came-back.md)
+- [1237: a replay put orders by channel at other frequencies](bugs/1237-channel-orders-moved.md)
+- [1238: wider channels forgot masks, and spread one narrow gain](bugs/1238-wider-channels-forgot-masks.md)
+- [1239: a late start let a carrier past the kurtosis flagger](bugs/1239-a-late-start-let-a-carrier-in.md)
+- [1240: a bright burst was too faint in a beam](bugs/1240-a-bright-burst-was-too-faint.md)
+- [1241: the kurtosis flagger took out a narrow line](bugs/1241-kurtosis-flagged-a-narrow-line.md)
+- [1242: `ms` saved only the first sub-band](bugs/1242-ms-saved-part-of-the-band.md)
+- [1243: a recorrelated beam missed its span](bugs/1243-a-beam-missed-its-span.md)
+- [1245: ITRF offsets of a row from east to west passed for east, north and up](bugs/1245-itrf-offsets-pass-for-local.md)
+- [1246: A layout's columns were taken for others](bugs/1246-layout-is-read-one-column-off.md)
+- [1247: A map grid with the titles east and north was taken for metres from the site](bugs/1247-map-grid-passes-for-local.md)
+- [1248: Sound VDIF with an odd number of real samples in a frame was called damaged](bugs/1248-odd-vdif-is-called-damaged.md)
+- [1262: A guest's checkpoint survived fewer losses than its input](bugs/1262-guests-checkpoint-has-too-few-copies.md)
+- [1263: `receive` logged nothing from an open pipe, and ignored SIGTERM](bugs/1263-receive-blocks-on-a-pipe.md)
+- [1264: A stage that crashed in every large save never failed its run](bugs/1264-crash-in-a-large-save.md)
+- [1265: The follower of a failed graph exited 0, short](bugs/1265-follower-of-a-failed-run.md)
+- [1266: an unfinished scan's set got its final name](bugs/1266-an-unfinished-scan-got-its-name.md)
+- [1268: A feed was never trimmed again if its head restarted after its sender had finished](bugs/1268-feed-is-never-trimmed-again.md)
+- [1269: A link-local IPv6 address could not be listened on](bugs/1269-link-local-address.md)
+- [1340: A seal took in rounds that only one rack had](bugs/1340-seal-counts-machines-and-not-racks.md)
+- [1360: A capture exited 0 though the feed lacked some of its samples](bugs/1360-capture-succeeds-with-samples-unlogged.md)
+- [1361: A receiver flagged an outage for which the other had the samples](bugs/1361-outage-is-conceded-too-soon.md)
+- [1362: A recording that was submitted over a minute after its start logged nothing](bugs/1362-late-submission-logs-nothing.md)
+- [1380: a replay took another start or frequency](bugs/1380-a-replay-took-another-band.md)
+- [1381: a slew was summed into the scan before it](bugs/1381-a-slew-was-summed.md)
+- [1382: `correct delay=` reset the rate](bugs/1382-a-delay-reset-the-rate.md)
+- [1383: an order reached another antenna in a graph that kept only some](bugs/1383-an-order-reached-another-antenna.md)
+- [1384: `beam` made values up](bugs/1384-a-beam-made-values-up.md)
+- [1385: a far beam's fringe was ignored](bugs/1385-a-far-beams-fringe-was-ignored.md)
+- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md) **(open)**
+- [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
+- [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
+- [1403: A node reaps its stage's own children](bugs/1403-node-reaps-its-stages-children.md)
+- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md) **(open)**
+- [1405: A partition between two groups of machines is not routed round](bugs/1405-partition-between-groups-passes-for-overload.md) **(open)**
+- [1406: An agent that cannot start a thread aborts](bugs/1406-agent-aborts-without-a-thread.md) **(open)**
+- [1407: One short machine fails a run at its start](bugs/1407-one-short-machine-fails-a-new-run.md) **(open)**
+- [1420: a recording that begins before the graph's start is flagged as silent](bugs/1420-recording-that-begins-early-is-flagged.md) **(open)**
+- [1421: `ms` says that a pinned span was trimmed](bugs/1421-ms-refuses-a-pinned-span.md)
+- [1422: a full disk aborts `ms`, and that or SIGKILL can ruin the whole set](bugs/1422-full-disk-ruins-a-set.md) **(open)**
+- [1423: a guest whose `--from` lies ahead raises the critical TidelockStalled](bugs/1423-waiting-guest-is-called-stalled.md) **(open)**
+- [1424: in a capture of the whole array, other digitisers' SPEAD heaps push a station's own out](bugs/1424-other-digitisers-push-heaps-out.md) **(open)**
+- [1425: a source that fails again while it catches up has its recording flagged](bugs/1425-source-that-fails-twice-is-flagged.md) **(open)**
+- [1426: with a `--patience` of over 2 s, an antenna that returns loses its first samples to flags](bugs/1426-patience-outlasts-the-trail.md) **(open)**
+- [1427: `ms` cannot be started again, and with `--from` gives the rest of a scan its final name](bugs/1427-restarted-ms-names-half-a-scan.md) **(open)**
+- [1428: while etcd is down, an antenna that returns in time loses samples to flags](bugs/1428-return-without-etcd-is-flagged.md) **(open)**
+- [1440: A stopped guest's pinned output is not computed again once its host has trimmed past the guest's end](bugs/1440-stopped-guests-pin-is-not-mended.md)
+- [1441: None of a replay's output is computed again once its first round of input is trimmed](bugs/1441-replay-is-not-mended-once-its-start-is-trimmed.md)
+- [1442: The export of a whole guest does not name the saved rounds that it leaves out because the host has trimmed their input](bugs/1442-guests-export-omits-output-unnamed.md) **(open)**
+- [1443: A replay of a span through the run's own graph gives other bytes if a bound has been raised](bugs/1443-raised-bound-changes-a-replay.md) **(open)**
+- [1444: A guest that begins late and ends before its first checkpoint cannot be exported](bugs/1444-short-guest-cannot-be-exported.md) **(open)**
+- [1445: An ended replay's output is not computed again while its three machines are away](bugs/1445-replay-waits-for-absent-holders.md)
+- [1446: A guest cannot be pinned if its host has trimmed those rounds of a feed that the guest does not follow](bugs/1446-another-feed-bars-a-guests-pin.md) **(open)**
+- [1470: A VDIF thread that falls silent loses its last 64 frames](bugs/1470-silent-thread-loses-its-last-frames.md) **(open)**
+- [1471: With `--until`, files out of order are lost with exit code 0](bugs/1471-until-hides-files-out-of-order.md) **(open)**
+- [1472: A capture of half the rate is logged at the wrong times, with exit code 0](bugs/1472-capture-of-half-the-rate-succeeds.md) **(open)**
+- [1473: Invalid VDIF frames overtake valid ones that wait for the check of the rate](bugs/1473-invalid-frames-overtake-valid-ones.md) **(open)**
+- [1474: A comment shifts a layout's columns](bugs/1474-comment-shifts-a-layout.md)
+- [1475: A comment that agrees with a schedule, gains or a layout has the file refused](bugs/1475-comment-has-a-table-refused.md)
+- [1476: A header behind a `#` is still ignored in silence](bugs/1476-header-behind-a-hash-is-ignored.md)
+- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md) **(open)**
+- [1478: A paused head's samples are lost if the next head pauses too](bugs/1478-second-pause-loses-the-reserve.md) **(open)**
+- [1479: A file that comes too early in a capture is dropped, with exit code 0](bugs/1479-early-file-is-dropped.md) **(open)**

@@ -4,7 +4,7 @@
 
 **Cause.** Any four cells were a name and a place, once a dot in a name was allowed. Comments were dropped before a header was looked for.
 
-**Fix.** A first column of numbers is read as names, or as places, only if the other reading is implausible. A comment that names the columns is a header. An angle that would not be read in its title's unit is refused.
+**Fix.** A first column of numbers is read as names, or as places, only if the other reading is implausible. A comment that names each column [is a header](1474-comment-shifts-a-layout.md). An angle that would not be read in its title's unit is refused.
 
 **Cost.** Antennas whose numbers do not count up, and could be places on level ground, need a header.
 

@@ -109,31 +109,22 @@ class LayoutReader {
     frame_ = frame;
   }
 
-  // They may be only the three axes. Or else the names' column may be called anything.
   static std::vector<std::string> titles_behind_hash(const Row& row, std::size_t cells) {
+    std::array<Column, 3> usual = {};
+    std::vector<Column> known = kNames;
+    known.push_back(kDiameter);
     for (const Axes& axes : kAxes) {
-      std::vector<std::string> titles = row.titles_in_remarks(axes.columns, row.cells.size() + axes.columns.size());
-      if (titles.empty()) continue;
-      const auto place_of = [&](const Column& column) {
-        return std::ranges::find_if(titles, std::bind_front(goes_by, column)) - titles.begin();
-      };
-      if (titles.size() == axes.columns.size()) return titles;
-      if (titles.size() != cells && titles.size() != row.cells.size()) {
-        insist(axes.frame == LayoutFrame::wgs84 || std::ranges::is_sorted(axes.columns, {}, place_of),
-               "a comment above gives the axes in another order; make it a header, with one title for each column");
-        continue;
+      std::ranges::copy(axes.columns, std::back_inserter(known));
+      for (std::size_t axis = 0; axis < usual.size(); ++axis) {
+        std::ranges::copy(axes.columns[axis].titles, std::back_inserter(usual[axis].titles));
+        std::ranges::copy(axes.columns[axis].units, std::back_inserter(usual[axis].units));
       }
-      const auto is_absent = [&](const Column& column) { return place_of(column) == std::ssize(titles); };
-      if (std::ranges::all_of(kNames, is_absent) && place_of(kDiameter) != 0 &&
-          std::ranges::count(axes.columns, 0, place_of) == 0)
-        titles[0] = "name";
-      return titles;
     }
-    return {};
+    return row.titles_in_remarks(usual, known, cells);
   }
 
   // Ours are NAME A B C, and CASA's X Y Z DIAMETER [PAD ...].
-  std::vector<std::string> usual_titles(Words cells, const std::vector<std::string>& axes) {
+  std::vector<std::string> usual_titles(Words cells) {
     const bool has_four_numbers = cells.size() >= 4 && std::ranges::all_of(cells.first(4), is_number);
     const bool ends_with_name = cells.size() > 4 && has_four_numbers && !begins_as_number(cells[4]);
     insist(cells.size() == 4 || (cells.size() > 4 && (is_casas_ || ends_with_name)),
@@ -141,8 +132,8 @@ class LayoutReader {
                      : "write a name, then metres east, north and up; or name the columns in a header");
     if (has_four_numbers) std::ranges::transform(cells.first(4), numbers_.emplace_back().begin(), number_in<double>);
     begins_with_name_ = !is_casas_ && !ends_with_name;
-    if (begins_with_name_) return {"name", axes[0], axes[1], axes[2]};
-    return {axes[0], axes[1], axes[2], "diameter", "name"};
+    if (begins_with_name_) return {"name", "x", "y", "z"};
+    return {"x", "y", "z", "diameter", "name"};
   }
 
   // A line may end with words such as station=Ef.
@@ -151,8 +142,7 @@ class LayoutReader {
     const auto titled = std::ranges::find_if(row.cells, has_title);
     const Words plain(row.cells.begin(), titled);
     if (!is_casas_) row.titles = titles_behind_hash(row, plain.size());
-    if (row.titles.empty()) row.titles = usual_titles(plain, {"x", "y", "z"});
-    if (row.titles.size() == 3 && plain.size() != 3) row.titles = usual_titles(plain, row.titles);
+    if (row.titles.empty()) row.titles = usual_titles(plain);
     row.titles.resize(plain.size());
     for (std::string& cell : std::span(titled, row.cells.end())) {
       insist(has_title(cell), fmt::format("write '{}' as TITLE=VALUE", cell));

@@ -8,6 +8,7 @@ namespace tidelock::radio {
 namespace {
 
 using Cells = std::vector<std::string>;
+constexpr std::size_t kFewestColumns = 3;
 
 // A comma among semicolons or tabs is part of a number. One that stands beside a tab still divides.
 std::optional<char> divider_of(const std::string& line) {
@@ -43,9 +44,30 @@ Cells without_empty_end(Cells cells) {
   return cells;
 }
 
-// "east(km)" and "east_km" name the column east, though it does not go by them.
-bool names(const Column& column, const std::string& cell) {
-  return goes_by(column, title_of(cell)) || goes_by(column, title_of(cell.substr(0, cell.find_first_of("([_/"))));
+// One that is mostly other words is a sentence.
+bool contradicts(const Cells& remark, std::span<const Column> usual) {
+  constexpr std::array kUnits = {"km", "cm", "mm", "ft", "feet", "ns", "rad", "radians", "h", "hr", "hours", "db"};
+  std::vector<std::ptrdiff_t> named;
+  bool has_other_unit = false;
+  for (const std::string& cell : remark) {
+    const std::size_t unit = std::min(cell.size(), cell.find_first_of("([_/"));
+    const auto is_named = [&](const Column& column) {
+      return goes_by(column, title_of(cell)) || goes_by(column, title_of(cell.substr(0, unit)));
+    };
+    const auto column = std::ranges::find_if(usual, is_named);
+    if (column == usual.end() || std::ranges::count(named, column - usual.begin()) > 0) continue;
+    named.push_back(column - usual.begin());
+    has_other_unit |= !goes_by(*column, title_of(cell)) && std::ranges::count(kUnits, title_of(cell.substr(unit))) > 0;
+  }
+  return named.size() >= kFewestColumns && 3 * named.size() >= remark.size() &&
+         (has_other_unit || !std::ranges::is_sorted(named));
+}
+
+// The cells of a line that is all comment, if they could be titles.
+Cells remark_in(const std::string& line) {
+  const std::string remark = boost::trim_copy_if(line, boost::is_any_of("# \t"));
+  const Cells cells = without_empty_end(cells_of(remark, divider_of(remark)));
+  return std::ranges::none_of(cells, begins_as_number) ? cells : Cells{};
 }
 
 }  // namespace
@@ -56,18 +78,19 @@ bool goes_by(const Column& column, const std::string& title) {
   });
 }
 
-Cells Row::titles_in_remarks(std::span<const Column> columns, std::size_t most) const {
-  Cells found;
-  for (const Cells& remark : remarks) {
-    const auto is_named = [&](const Column& column) {
-      return std::ranges::any_of(remark, std::bind_front(names, column));
-    };
-    if (remark.size() <= most && std::ranges::none_of(remark, begins_as_number) &&
-        std::ranges::all_of(columns, is_named))
-      found = remark;
+Cells Row::titles_in_remarks(std::span<const Column> usual, std::span<const Column> known, std::size_t count) const {
+  const auto is_known = [&](const std::string& title) {
+    return std::ranges::any_of(known, [&](const Column& column) { return goes_by(column, title); });
+  };
+  for (auto remark = remarks.rbegin(); remark != remarks.rend(); ++remark) {
+    Cells found(remark->size());
+    std::ranges::transform(*remark, found.begin(), title_of);
+    if (found.size() == count && std::ranges::all_of(found, is_known)) return found;
+    insist(!contradicts(*remark, usual), fmt::format("the comment '{}' gives the columns in another order or unit; "
+                                                     "make it a header, with no # and one title for each",
+                                                     fmt::join(*remark, " ")));
   }
-  std::ranges::transform(found, found.begin(), title_of);
-  return found;
+  return {};
 }
 
 std::optional<std::string> Row::find(const Column& column) const {
@@ -82,14 +105,8 @@ std::optional<std::string> Row::find(const Column& column) const {
 
 Cells Row::in_order(std::span<const Column> columns, std::size_t needed) const {
   if (titles.empty()) {
-    Row titled = {titles_in_remarks(columns.first(needed), std::max(columns.size(), cells.size())), cells};
-    if (titled.titles.empty()) return cells;
-    for (const Column& column : columns.subspan(std::min(titled.titles.size(), columns.size()))) {
-      if (titled.titles.size() < cells.size()) titled.titles.push_back(column.titles[0]);
-    }
-    insist(cells.size() <= titled.titles.size(), "this line has more values than the header has columns");
-    titled.cells.resize(titled.titles.size());
-    return titled.in_order(columns, needed);
+    const Row titled = {titles_in_remarks(columns, columns, cells.size()), cells};
+    return titled.titles.size() < needed ? cells : titled.in_order(columns, needed);
   }
   // pandas numbers its rows in a column with no title.
   const Column for_people = {{"", "comment", "comments", "description", "note", "notes", "remark", "remarks"}};
@@ -124,19 +141,13 @@ bool begins_as_number(const std::string& cell) {
 
 void for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
                   const std::function<void(const Row&)>& take) {
-  constexpr std::size_t kFewestColumns = 3;
-  constexpr std::size_t kMostRemarks = 16;
   Row row;
   std::optional<char> divider;
   bool has_rows = false;
   for_each_raw_line(text, path, [&](const std::string& line) {
     const std::string content = boost::trim_copy(line.substr(0, line.find('#')));
-    if (!has_rows && content.empty() && line.find('#') != std::string::npos) {
-      const std::string remark =
-          boost::trim_copy_if(line, [](char each) { return each == '#' || each == ' ' || each == '\t'; });
-      if (row.remarks.size() == kMostRemarks) row.remarks.erase(row.remarks.begin());
-      row.remarks.push_back(without_empty_end(cells_of(remark, divider_of(remark))));
-    }
+    if (Cells remark = !has_rows && content.empty() ? remark_in(line) : Cells{}; remark.size() >= kFewestColumns)
+      row.remarks.push_back(std::move(remark));
     if (!divider || row.titles.size() < kFewestColumns) divider = divider_of(content);  // Or else the header's holds.
     row.cells = without_empty_end(cells_of(content, divider));
     if (row.cells.empty()) return;

@@ -21,9 +21,10 @@ struct Row {
   std::vector<std::string> cells;
   std::vector<std::vector<std::string>> remarks = {};  // The cells of each comment before the first row.
 
-  // numpy and many people put a # before the header. These are the titles of the last remark that names all of
-  // `columns`, in whatever units, and is too short to be a sentence about them; or none.
-  std::vector<std::string> titles_in_remarks(std::span<const Column> columns, std::size_t most) const;
+  // numpy and many people put a # before the header. These are the titles of a remark that has just one of `known` for
+  // each of `count` cells; or none. Throws BadInput if some other gives the `usual` columns in another order or unit.
+  std::vector<std::string> titles_in_remarks(std::span<const Column> usual, std::span<const Column> known,
+                                             std::size_t count) const;
   std::optional<std::string> find(const Column& column) const;
   // The cells as a file with no header would have them, less any empty ones at the end. Throws BadInput if the header
   // lacks one of the first `needed` columns, or has any other.

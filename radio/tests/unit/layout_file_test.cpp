@@ -88,8 +88,7 @@ TEST(LayoutFile, WhatCouldBeMisreadIsRefusedByName) {
 TEST(LayoutFile, AHeaderBehindAHashNamesTheColumns) {
   for (const char* text : {
            "# name north east up\na 0 0 0\nb -20 100.5 1\n",
-           "# Surveyed in May\n## label N (m) E (m) U (m)\n# ----\na 0 0 0\nb -20 100.5 1\n",
-           "# north east up\na 0 0 0\nb -20 100.5 1\n",
+           "# Surveyed in May\n## name N (m) E (m) U (m)\n# ----\na 0 0 0\nb -20 100.5 1\n",
            "#up,east,north,name\n0,0,0,a\n1,100.5,-20,b\n",
            "# name x y z\na 0 0 0\nb 100.5 -20 1\n",
            "# They stand north and east of the hut, up the hill\na 0 0 0\nb 100.5 -20 1\n",
@@ -98,8 +97,8 @@ TEST(LayoutFile, AHeaderBehindAHashNamesTheColumns) {
     EXPECT_EQ(layout.at(1).name, "b") << text;
     EXPECT_EQ(layout.at(1).position, (Vector{100.5, -20, 1})) << text;
   }
-  EXPECT_THAT([] { parse_layout("# name east(km) north(km) up(km)\na 0 0 0\nb 1 2 0\n", "f"); },
-              ThrowsMessage<BadInput>(HasSubstr("in metres")));
+  for (const char* text : {"# name east(km) north(km) up(km)\na 0 0 0\n", "# north east up\na 0 0 0\n"})
+    EXPECT_THAT([&] { parse_layout(text, "f"); }, ThrowsMessage<BadInput>(HasSubstr("another order or unit")));
 }
 
 TEST(LayoutFile, AFirstColumnOfNumbersIsReadOnlyIfItCanMeanOneThing) {

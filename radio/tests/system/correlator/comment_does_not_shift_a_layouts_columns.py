@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """Antennas have numbers for names, and a comment says what the other three columns are. The graph must be the same as
-without the comment, or the file be refused. With --control there is no comment.
-
-Cause: LayoutReader::titles_behind_hash takes a comment of four words for the titles of the four columns."""
+without the comment, or the file be refused. With --control there is no comment."""
 # Bug: 1474
-# Open: always
 import sys
 
 from support.lab import START, Lab, ok, tl

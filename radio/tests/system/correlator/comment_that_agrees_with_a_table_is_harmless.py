@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """Sound files have a comment that names their columns in the usual order, such as the words of `correlator --help`.
-They must be read as without it. With --control there is none.
-
-Cause: Row::titles_in_remarks takes such a comment for a header by looser rules than a header must then meet."""
+They must be read as without it. With --control there is none."""
 # Bug: 1475
-# Open: always
 import sys
 
 from support.lab import START, Lab, ok, tl

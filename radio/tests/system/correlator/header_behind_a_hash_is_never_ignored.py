@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """A header behind a # gives another order or unit than the usual. It must be obeyed, or the file be refused. With
---control the header has no # before it.
-
-Cause: only the last 16 comments are kept, and one that does not fit as a header is mostly passed over in silence."""
+--control the header has no # before it."""
 # Bug: 1476
-# Open: always
 import sys
 
 from support.lab import START, Lab, ok, tl
