@@ -1,10 +1,16 @@
 # 1422: a full disk aborts `ms`, and that or SIGKILL can ruin the whole set
 
-**Open.** When its disk fills, `ms` dies of SIGABRT. Then, and after SIGKILL, a third or more of the sets cannot be opened ("mismatch in #row"), with all the integrations that they had. [785](785-interrupted-ms-is-unreadable.md) says to write such a set again, but with `--retain` its rounds may be gone.
+**How it showed.** When its disk fills, `ms` dies of SIGABRT. Then, and after SIGKILL, a third or more of the sets cannot be opened ("mismatch in #row"), with all the integrations that they had. [785](785-interrupted-ms-is-unreadable.md) says to write such a set again, but with `--retain` its rounds may be gone.
 
 **Promise.** Beyond the retention "the Measurement Sets are your copy" (docs/checklist.md), and a failure is exit code 1.
 
 **Cause.** `MeasurementSet::note` rewrites the headers in place, one after the other, after each integration. Nothing makes sure of room first, or keeps the last sound headers. On a full disk the set's destructor throws too.
+
+**Fix.** For each write the set swaps names with a stand-in, which has a copy of its headers and hard links to its data (`radio/ms/stand_in.hpp`). So the name always leads to a sound set. After a failure casacore is never asked to close it. It can still abort inside a flush, so `ms` also checks for room first.
+
+**What else was considered.** To check for room alone does nothing for SIGKILL. To publish a copy after each write would leave the working folder behind at every Ctrl-C, and lose casacore's lock. casacore drops the dot that begins a relative path, so it is given a whole one.
+
+**Cost.** About 80 links and copies for each integration: 310 small ones took 3.5 to 4.3 s on a busy host, and 1.4 to 1.6 s before. SIGKILL may leave a hidden `.NAME.writing`. A file system that cannot swap names, such as NFS, is written in place as before. A set is synced only when it is closed, so a power cut can still spoil an open one.
 
 **Test.** `radio/tests/system/correlator/set_survives_a_full_disk.py`
 

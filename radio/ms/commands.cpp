@@ -30,7 +30,7 @@ struct SetOptions {
   radio::Flagging flagging;
 };
 
-// A set is many files, which fit each other only between two writes. So a signal to end takes effect only then.
+// A signal to end takes effect only between two writes, so that it leaves nothing half done.
 constexpr int kIsWriting = 1 << 16;
 std::atomic<int> state = 0;  // That, and the signal that has come. A library's thread may be the one that gets it.
 
@@ -54,8 +54,8 @@ void without_interruption(const std::function<void()>& write) {
   if (const int signal = state.fetch_and(~kIsWriting) & ~kIsWriting) end_by(signal);
 }
 
-radio::Exporter::Options export_options(const SetOptions& options, const std::string& run,
-                                        bool lacks_the_start = false) {
+radio::Exporter::Options export_options(const SetOptions& options, const std::string& run, bool lacks_the_start = false,
+                                        RunId id = 0) {
   for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
     if (std::signal(signal, note_signal) == SIG_IGN) std::signal(signal, SIG_IGN);
   }
@@ -64,7 +64,8 @@ radio::Exporter::Options export_options(const SetOptions& options, const std::st
           options.flagging,
           without_interruption,
           [](const std::string& line) { fmt::print(stderr, "{}\n", line); },
-          lacks_the_start};
+          lacks_the_start,
+          id};
 }
 
 int export_standard_input(const SetOptions& options) {
@@ -105,7 +106,7 @@ class SubBand {
       : rounds_(run.kept_from(output, options.from)),
         is_to_the_end_(rounds_.end == kForever && (options.follow || run.plan.ended() || cluster.is_stopped())),
         exporter_(radio::Correlator::in(run.graph, output), run.graph,
-                  export_options(options, run.plan.name, rounds_.first > run.began())),
+                  export_options(options, run.plan.name, rounds_.first > run.began(), run.plan.run)),
         reader_(cluster, output, false, rounds_, options.follow) {
     const RoundSet pinned = run.plan.logs[run.plan.find_log(output, false)].pinned.within({0, rounds_.first});
     if (!options.from && !pinned.empty())

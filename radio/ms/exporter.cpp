@@ -1,5 +1,7 @@
 #include "radio/ms/exporter.hpp"
 
+#include <sys/file.h>
+
 #include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 
@@ -9,6 +11,20 @@ namespace {
 
 void insist_is_free(const std::string& path) {
   insist(!std::filesystem::exists(path), path + " exists; remove it, or name another");
+}
+
+// casacore may abort if the disk fills. Beyond the values, it needs room for new tiles and headers.
+void check_room(const std::string& set, const MeasurementSet::Moment& moment) {
+  const std::size_t rows = moment.first.size();
+  const std::size_t bytes = 13 * moment.data.size() + 200 * rows + (1 + moment.medians.size() / rows) * kMiB;
+  if (std::filesystem::space(std::filesystem::absolute(set).parent_path()).available < bytes)
+    throw Failure("its disk is full");
+}
+
+// On a file that the set shares with its stand-in. False if another process is writing it.
+bool try_lock(const std::string& set, Fd& lock) {
+  lock = Fd(open((set + "/table.f0").c_str(), O_RDONLY | O_CLOEXEC));
+  return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
 }  // namespace
@@ -48,24 +64,68 @@ void Exporter::add(ByteView frame) {
   if (integration != nullptr && integration->scan.intent != Intent::idle) write(*integration);
 }
 
+// Sets of one scan have the same rows if they have the same recipe.
+std::string Exporter::recipe() const {
+  return fmt::format("run {:x} --output {} --flag-edges {} --max-saturated {}", options_.id, correlator_.output,
+                     options_.flagging.edge_channels, options_.flagging.max_saturated);
+}
+
+std::optional<Rounds> Exporter::rounds_in_own(const std::string& path) const {
+  if (options_.id == 0 || !is_by_scan() || !std::filesystem::exists(path)) return std::nullopt;
+  std::map<std::string, std::string> keywords;
+  options_.guard([&] { keywords = MeasurementSet::keywords_of(path); });
+  if (keywords["TIDELOCK_RECIPE"] != recipe()) return std::nullopt;
+  return Rounds{number_in<Round>(keywords["TIDELOCK_FROM"]), number_in<Round>(keywords["TIDELOCK_TO"])};
+}
+
 void Exporter::begin_set(const Scan& scan) {
   path_ = path_of(scan);
   scan_ = scan.number;
   losses_.assign(correlator_.inputs.size(), {});
+  written_before_ = rounds_in_own(path_);
+  if (written_before_) return options_.say(path_ + " exists, with this very scan, and is left as it is");
   insist_is_free(path_);
+  insist(try_lock(path_while_open(), lock_), "another `ms` is writing " + path_while_open());
+  // It may be the only copy of rounds that have been trimmed, or soon will be.
+  if (const std::optional<Rounds> partial = rounds_in_own(path_while_open())) {
+    put_aside_ = {fmt::format("{}-{}-{}", path_while_open(), partial->first, partial->end), *partial};
+    if (rounds_in_own(put_aside_->first) == partial) std::filesystem::remove_all(put_aside_->first);
+    std::filesystem::rename(path_while_open(), put_aside_->first);
+  }
   insist_is_free(path_while_open());
+}
+
+void Exporter::change_set(const std::function<void()>& change) {
+  options_.guard([&] {
+    try {
+      if (!stand_in_) stand_in_.emplace(path_while_open());
+      stand_in_->during(change);
+    } catch (const std::exception& error) {
+      throw Failure(fmt::format("cannot write {}: {}", path_while_open(), error.what()));
+    }
+  });
 }
 
 void Exporter::write(const Integration& integration) {
   if (written_ == 0) begin_set(integration.scan);
+  if (written_before_) {
+    if (rounds_.end > written_before_->end) insist_is_free(path_);  // Its run had stopped, and has since gone on.
+    ++written_;
+    has_written_ = true;
+    return;
+  }
   if (!has_written_ && options_.lacks_the_start &&
       integration.index * correlator_.integration_rounds > integration.scan.from)
     lacks_ = "the scan began before these rounds";
   MeasurementSet::Moment& moment = moments_[written_++ % moments_.size()];
   convert(correlator_, integration, options_.flagging, moment);
   await_write();
-  writing_ = std::async(std::launch::async, options_.guard, [this, &moment, keywords = origin()] {
-    if (!set_) set_.emplace(path_while_open(), describe(correlator_));
+  writing_ = std::async(std::launch::async, &Exporter::change_set, this, [this, &moment, keywords = origin()] {
+    check_room(path_while_open(), moment);
+    if (!set_) {
+      set_.emplace(stand_in_->path_while_written(), describe(correlator_));
+      try_lock(stand_in_->path_while_written(), lock_);
+    }
     set_->add(moment);
     set_->note(keywords);
   });
@@ -78,23 +138,39 @@ void Exporter::await_write() {
 }
 
 void Exporter::close() {
-  await_write();
-  const std::vector<std::string> lines = summary();
-  options_.guard([&] {
-    for (const std::string& line : lines) set_->add_history(line);
-    set_->note(origin());
-    set_.reset();
-    if (is_by_scan() && lacks_.empty()) std::filesystem::rename(path_while_open(), path_);
-  });
-  for (const std::string& line : lines) options_.say(line);
+  if (!written_before_) close_set();
   rounds_ = {};
   written_ = 0;
   lacks_.clear();
 }
 
+void Exporter::close_set() {
+  await_write();
+  const std::vector<std::string> lines = summary();
+  change_set([&] {
+    for (const std::string& line : lines) set_->add_history(line);
+    set_->note(origin());
+    set_->close();
+  });
+  set_.reset();
+  stand_in_.reset();
+  const bool is_whole = lacks_.empty();
+  if (is_by_scan() && is_whole) std::filesystem::rename(path_while_open(), path_);
+  lock_ = {};
+  for (const std::string& line : lines) options_.say(line);
+  if (!put_aside_) return;
+  const auto [path, had] = *std::exchange(put_aside_, std::nullopt);
+  if (is_whole || had.within(rounds_) == had) {
+    std::filesystem::remove_all(path);
+  } else {
+    options_.say(fmt::format("{} was written before, and has rounds that this set lacks", path));
+  }
+}
+
 std::map<std::string, std::string> Exporter::origin() {
   return {{"TIDELOCK_RUN", options_.run},
           {"TIDELOCK_GRAPH_SHA256", graph_sha256_},
+          {"TIDELOCK_RECIPE", recipe()},
           {"TIDELOCK_OUTPUT", correlator_.output},
           {"TIDELOCK_FROM", std::to_string(rounds_.first)},
           {"TIDELOCK_TO", std::to_string(rounds_.end)},
@@ -114,8 +190,8 @@ void Exporter::count_losses(const Integration& integration) {
 
 void Exporter::finish(bool run_has_ended) {
   if (!run_has_ended && lacks_.empty())
-    lacks_ =
-        fmt::format("the scan had not ended by then; to write it again, remove it and give --from {}", rounds_.first);
+    lacks_ = fmt::format("the scan had not ended by then; the same command goes on, and sooner with --from {}",
+                         rounds_.first);
   if (written_ > 0) close();
   insist(
       has_written_,

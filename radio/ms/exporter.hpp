@@ -4,12 +4,14 @@
 #include <functional>
 #include <future>
 
+#include "linux/os/fd.hpp"
 #include "radio/ms/background_sha256.hpp"
 #include "radio/ms/conversion.hpp"
+#include "radio/ms/stand_in.hpp"
 
 namespace tidelock::radio {
 
-// One thread writes an integration while the next is read. Between two of its writes a set is sound.
+// One thread writes an integration while the next is read.
 class Exporter {
  public:
   struct Options {
@@ -20,6 +22,8 @@ class Exporter {
     std::function<void(const std::function<void()>&)> guard;  // Carries out each write.
     std::function<void(const std::string&)> say;              // What the user should know of a finished set.
     bool lacks_the_start = false;                             // The run has made rounds before the first that is added.
+    // Of the run, if that is known. It then passes over the scans that it has written before, and redoes a partial one.
+    std::uint64_t id = 0;
   };
 
   // Throws BadInput if the path exists.
@@ -39,10 +43,14 @@ class Exporter {
   bool is_by_scan() const;
   std::string path_of(const Scan& scan) const;
   std::string path_while_open() const { return is_by_scan() ? path_ + ".partial" : path_; }
+  std::string recipe() const;
+  std::optional<Rounds> rounds_in_own(const std::string& path) const;
   void begin_set(const Scan& scan);
+  void change_set(const std::function<void()>& change);
   void write(const Integration& integration);
   void await_write();
   void close();
+  void close_set();
   void count_losses(const Integration& integration);
   std::map<std::string, std::string> origin();
   std::vector<std::string> summary();
@@ -60,7 +68,11 @@ class Exporter {
   std::uint32_t scan_ = 0;
   std::string lacks_;  // What part of its scan, in words, if any.
   std::uint64_t written_ = 0;
-  std::vector<Losses> losses_;  // By input.
+  std::vector<Losses> losses_;                               // By input.
+  std::optional<Rounds> written_before_;                     // As a whole set.
+  std::optional<std::pair<std::string, Rounds>> put_aside_;  // A partial one.
+  std::optional<StandIn> stand_in_;
+  Fd lock_;
   std::optional<MeasurementSet> set_;
 
   std::array<MeasurementSet::Moment, 2> moments_;

@@ -201,7 +201,27 @@ MeasurementSet::MeasurementSet(const std::string& path, const Description& descr
   name_telescope(description);
 }
 
-MeasurementSet::~MeasurementSet() = default;
+MeasurementSet::~MeasurementSet() {
+  static auto& abandoned = *new std::vector<std::unique_ptr<MS>>;  // casacore has no way to close without writing.
+  if (set_) abandoned.push_back(std::move(set_));
+}
+
+void MeasurementSet::close() {
+  set_->flush(true);
+  set_.reset();
+}
+
+std::map<std::string, std::string> MeasurementSet::keywords_of(const std::string& path) try {
+  const casacore::Table table(path, casacore::TableLock(casacore::TableLock::NoLocking));
+  const casacore::TableRecord& record = table.keywordSet();
+  std::map<std::string, std::string> keywords;
+  for (int i = 0; i < static_cast<int>(record.nfields()); ++i) {
+    if (record.type(i) == casacore::TpString) keywords[record.name(i)] = record.asString(i);
+  }
+  return keywords;
+} catch (const casacore::AipsError&) {
+  return {};
+}
 
 // CASA takes the array's place from its name, and its summary of a set throws on a name that is not in its table.
 void MeasurementSet::name_telescope(const Description& description) {

@@ -54,13 +54,15 @@ class MeasurementSet {
   };
 
   MeasurementSet(const std::string& path, const Description& description);  // The path must not exist.
-  ~MeasurementSet();
+  ~MeasurementSet();  // Unless it was closed, this leaves the files alone, since a write may just have failed.
+  static std::map<std::string, std::string> keywords_of(const std::string& path);  // None if it cannot be read.
 
   const std::string& doubt() const { return doubt_; }  // About the telescope's name, for the user; or else empty.
   void add(const Moment& moment);                      // In order of time.
   // As keywords of the main table, in place of any of the same names. All is written out before this returns.
   void note(const std::map<std::string, std::string>& keywords);
   void add_history(const std::string& message);
+  void close();
 
  private:
   void name_telescope(const Description& description);

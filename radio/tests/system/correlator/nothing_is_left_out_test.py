@@ -38,7 +38,7 @@ class NothingIsLeftOut(Night):
 
     def test_sets_and_the_spectrum_have_every_sub_band(self):
         self.begin(*PAIR, "--integration", 200, "--engines", 3, "--outputs", 3)
-        writer = self.spawn("ms", *self.dusk, "--follow", "--to", self.folder / "night-{scan}.ms")
+        writer = self.spawn("ms", *self.dusk, "--follow", "--to", "night-{scan}.ms", cwd=self.folder)
         address = self.spawn("spectrum", *self.dusk, stderr=subprocess.PIPE).stderr.readline().split()[-1]
         self.observe(800, 2 * tone(120, 128, 800))
         spectrum = eventually(lambda: fetch(address + "/array.json"))["spectrum"]
@@ -64,6 +64,12 @@ class NothingIsLeftOut(Night):
         for name, start in ("again", first), ("late", first + 1):
             tidelock("ms", *self.dusk, "--from", start, "--to", self.folder / (name + "-{scan}.ms"))
         self.assertEqual(self.sets("again*") | self.sets("late*"), {"again-2.ms": 4, "late-2.ms.partial": 3})
+        early = "ms", *self.dusk, "--to", self.folder / "early-{scan}.ms"
+        self.assertEqual(attempt(*early, "--flag-edges", 8).returncode, 2)
+        tidelock(*early, "--from", first + 1)
+        self.assertEqual(list(self.sets("early-2.ms.partial*").values()), [3, 2])
+        tidelock(*early)
+        self.assertEqual(self.sets("early*.ms") | self.sets("early*.partial"), {"early-1.ms": 2, "early-2.ms": 4})
 
     def test_a_beam_says_where_it_was_saturated_and_makes_no_value_up(self):
         self.begin(*PAIR, "--integration", 200, "--centre=170,-50", "--beam", "b:170,-50",

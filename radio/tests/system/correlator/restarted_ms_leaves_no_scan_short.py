@@ -8,7 +8,6 @@ name, with exit code 0 and no warning, though the run has all of it. With --cont
 Cause: Exporter::close (radio/ms/exporter.cpp) renames a set without asking whether it has its scan's beginning, and
 Exporter::begin_set refuses the sets that the same command has made."""
 # Bug: 1427
-# Open: always
 import shutil
 import sys
 import time

@@ -9,7 +9,6 @@ neither happens.
 Cause: MeasurementSet::note (radio/ms/measurement_set.cpp) rewrites the set's headers in place, one after the other,
 after every integration. On a full disk casacore's destructor then throws too."""
 # Bug: 1422
-# Open: always
 # Cases: kill
 import os
 import subprocess as sp

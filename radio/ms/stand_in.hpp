@@ -1,0 +1,26 @@
+// A Measurement Set is many files, which fit each other only between two writes. So for the time of a write it is moved
+// aside, and a stand-in takes its name: a copy of its headers, with links to its data, which is only ever added to.
+// If the write is killed, or fills the disk, the stand-in is the set as it was.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+namespace tidelock::radio {
+
+class StandIn {
+ public:
+  // For a set that is still to be made. On a file system that cannot link files or swap names, it is written in place.
+  explicit StandIn(const std::filesystem::path& set);
+
+  const std::filesystem::path& path_while_written() const { return aside_; }  // Which casacore must be given.
+  void during(const std::function<void()>& write) const;                      // The first write must make the set.
+
+ private:
+  void take_its_place() const;
+
+  std::filesystem::path set_;
+  std::filesystem::path aside_;
+};
+
+}  // namespace tidelock::radio
