@@ -104,14 +104,8 @@ void write_files(const Options& options, std::vector<Antenna>& antennas, const s
     cluster.run = {runs.at(antennas[i].run), antennas[i].run};
     while (!write_file(cluster, antennas[i], span, path_of(antennas[i], ".part"))) continue;
   });
-  std::uint64_t lone_flags = 0;
-  for (const Antenna& antenna : antennas) {
-    fs::rename(path_of(antenna, ".part"), path_of(antenna, ".vdif"));
-    lone_flags += antenna.writer.lone_flags();
-  }
+  for (const Antenna& antenna : antennas) fs::rename(path_of(antenna, ".part"), path_of(antenna, ".vdif"));
   or_fail(fsync(Fd(open(options.folder.c_str(), O_RDONLY | O_CLOEXEC)).get()), "sync " + options.folder);
-  if (lone_flags > 0)
-    fmt::print(stderr, "{} flagged values are too scattered for VDIF to flag, and have the lowest code\n", lone_flags);
 }
 
 // A pin that it will remove must be no other dump's. The same command on the same host finds its own again.

@@ -202,7 +202,7 @@ MeasurementSet::MeasurementSet(const std::string& path, const Description& descr
 }
 
 MeasurementSet::~MeasurementSet() {
-  static auto& abandoned = *new std::vector<std::unique_ptr<MS>>;  // casacore has no way to close without writing.
+  static auto& abandoned = *new (std::nothrow) std::vector<std::unique_ptr<MS>>;  // casacore writes as it closes.
   if (set_) abandoned.push_back(std::move(set_));
 }
 

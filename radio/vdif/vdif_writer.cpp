@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <utility>
+
+#include "radio/vdif/vdif_extension.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -52,7 +55,6 @@ bool VdifWriter::write(std::uint64_t round, ByteView values, std::vector<std::by
   const bool is_whole = !has_flags(values);
   if (const std::uint64_t bytes = is_whole ? payload_bytes_ : payload_for(values); bytes < payload_bytes_) {
     payload_bytes_ = bytes;
-    lone_flags_ = 0;
     return false;
   }
   const auto first = static_cast<std::uint64_t>(position_of_round(round, values.size()));
@@ -64,10 +66,11 @@ bool VdifWriter::write(std::uint64_t round, ByteView values, std::vector<std::by
     header.seconds += (first + at) / second_bytes_;
     header.frame = (first + at) % second_bytes_ / payload_bytes_;
     header.invalid = flags == payload_bytes_;
-    lone_flags_ += flags % payload_bytes_;
+    if (flags > 0 && !header.invalid && !std::exchange(is_verbatim_, true)) return false;
     file.resize(file.size() + header.format.frame_bytes);
     const std::span frame = std::span(file).last(header.format.frame_bytes);
     header.write(frame);
+    if (is_verbatim_) VdifExtension::mark_verbatim(frame);
     std::ranges::transform(payload, &frame[kHeaderBytes], [](std::byte value) { return value ^ std::byte{0x80}; });
   }
   return true;

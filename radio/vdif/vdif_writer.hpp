@@ -1,7 +1,8 @@
 // Turns an antenna's feed into VDIF of 8 bits, from which a VdifConverter makes the same feed again.
 //
 // VDIF can flag only whole frames, and all of a file's have one size. So they must be short enough for every gap in the
-// feed to be whole frames, which shows only on the way.
+// feed to be whole frames, which shows only on the way. So does any -128 that is left over, for which the
+// headers must say that the codes are verbatim.
 #pragma once
 
 #include <vector>
@@ -15,11 +16,9 @@ class VdifWriter {
   // `first` is the header of round 0, with its station and parts. Throws BadInput.
   VdifWriter(VdifHeader first, std::uint64_t second_bytes, std::uint64_t round_bytes);
 
-  // Appends the frames of a round. False if it needs shorter frames: all that it has written must then be written
-  // again.
+  // Appends the frames of a round. False if it needs shorter or verbatim frames: all that it has written must then be
+  // written again.
   [[nodiscard]] bool write(std::uint64_t round, ByteView values, std::vector<std::byte>& file);
-  // Flagged values in gaps that no frame could be short enough for. They have code 0, and so pass for clipped.
-  std::uint64_t lone_flags() const { return lone_flags_; }
 
  private:
   bool is_possible(std::uint64_t payload_bytes) const;
@@ -28,7 +27,7 @@ class VdifWriter {
   VdifHeader first_;
   std::uint64_t second_bytes_;
   std::uint64_t payload_bytes_;
-  std::uint64_t lone_flags_ = 0;
+  bool is_verbatim_ = false;
 };
 
 }  // namespace tidelock::radio

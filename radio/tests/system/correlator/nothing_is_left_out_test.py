@@ -1,6 +1,7 @@
 """A result is whole and right, or its command says what is missing."""
 # Bug: 1240
 # Bug: 1242
+# Bug: 1244
 # Bug: 1266
 # Bug: 1384
 # Bug: 1385
@@ -14,8 +15,8 @@ import urllib.request
 import numpy as np
 from casacore.tables import table
 
-from radio_support.night import SAMPLES, Night, filterbank, tone
-from radio_support.scratch import PATIENCE_S, PROGRAM, attempt, eventually, tidelock
+from radio_support.night import BAND, SAMPLES, Night, filterbank, tone
+from radio_support.scratch import PATIENCE_S, PROGRAM, attempt, eventually, frames_of, tidelock
 
 PAIR = "--inputs", 2, "--radius", 0.01
 
@@ -96,6 +97,18 @@ class NothingIsLeftOut(Night):
             file = tidelock("beam", *cluster, "b", "--from", 100, "--to", 1300)
             powers = np.frombuffer(file[file.index(b"HEADER_END") + 10:], np.float32).reshape(-1, 4)
             self.assertAlmostEqual(powers[:, 1].mean(), 1 + 4 * 0.5, delta=0.1)
+
+    def test_a_dump_that_is_fed_back_has_the_same_bytes(self):
+        self.design(*BAND, *PAIR, "--record")
+        where = "--dir", self.start("--name", "sky").dir
+        sent = bytearray(frames_of(self.noise(20 * SAMPLES)))
+        for at, count in (4096, 1), (9001, 1), (10000, 2), (20002, 4), (30006, 700), (40960, 8192):
+            sent[at:at + count] = b"\x80" * count
+        tidelock("feed", *where, "ant0", input=bytes(sent))
+        tidelock("dump", self.folder / "burst", *where, "--from", 0, "--to", 20, "--antennas", "ant0")
+        tidelock("submit", self.graph, *where, "--name", "back")
+        tidelock("feed", *where, "--run", "back", "ant0", "--vdif", input=(self.folder / "burst/ant0.vdif").read_bytes())
+        self.assertTrue(tidelock("read", *where, "--run", "back", "--feed", "ant0", "--follow", "--to", 20) == sent)
 
 
 if __name__ == "__main__":
