@@ -61,6 +61,7 @@ int write_filterbank(const Options& options) {
   for (std::vector<std::byte> bytes; const auto frames = reader.next(); bytes.clear()) {
     for (Round round = frames->first; round < frames->end(); ++round) writer.add(frames->at(round), bytes);
     write_fully(STDOUT_FILENO, bytes);
+    rounds.first = frames->end();
   }
   radio::insist(writer.times() > 0, "the beam has no whole sample in that span");
   const std::size_t channels = correlator.transform.kept;
@@ -68,10 +69,17 @@ int write_filterbank(const Options& options) {
              writer.times(), writer.sample_seconds(), channels,
              100 * static_cast<double>(writer.flagged_values()) / static_cast<double>(writer.times() * channels),
              options.fill_flagged ? "their channel's mean" : "0");
-  if (writer.saturation().values == 0) return 0;
-  const std::string where = describe_saturation(writer, correlator);
-  if (!options.allow_saturated) throw Failure(where + "; correlate them with a lower gain, or give --allow-saturated");
-  fmt::print(stderr, "{}\n", where);
+  if (writer.saturation().values > 0) {
+    const std::string where = describe_saturation(writer, correlator);
+    if (!options.allow_saturated)
+      throw Failure(where + "; correlate them with a lower gain, or give --allow-saturated");
+    fmt::print(stderr, "{}\n", where);
+  }
+  if (to && !rounds.empty()) {
+    throw Failure(fmt::format("the file ends with the antennas' round {}, since no more of the beam is saved{}",
+                              rounds.first - beam.lag - 1,
+                              options.follow || run.plan.ended() ? "" : "; --follow waits for it"));
+  }
   return 0;
 }
 

@@ -5,6 +5,7 @@
 # Bug: 1266
 # Bug: 1384
 # Bug: 1385
+# Bug: 1387
 # Cores: 1
 import json
 import subprocess
@@ -85,6 +86,9 @@ class NothingIsLeftOut(Night):
             done = attempt(*beam, 390, *options)
             self.assertEqual(done.returncode, code)
             self.assertRegex(done.stderr, f"saturated.* samples {sample} to {sample}, from 150.256 to 150.256 MHz")
+        done = attempt("beam", *self.dusk, "b", "--from", 310, "--to", 900)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("the file ends with the antennas' round", done.stderr)
 
     def test_a_far_beam_follows_its_fringe_within_a_cell(self):
         sky = self.write_sky([dict(ra_deg=173, dec_deg=-50, flux=0.5)])
@@ -107,7 +111,8 @@ class NothingIsLeftOut(Night):
         tidelock("feed", *where, "ant0", input=bytes(sent))
         tidelock("dump", self.folder / "burst", *where, "--from", 0, "--to", 20, "--antennas", "ant0")
         tidelock("submit", self.graph, *where, "--name", "back")
-        tidelock("feed", *where, "--run", "back", "ant0", "--vdif", input=(self.folder / "burst/ant0.vdif").read_bytes())
+        tidelock("feed", *where, "--run", "back", "ant0", "--vdif",
+                 input=(self.folder / "burst/ant0.vdif").read_bytes())
         self.assertTrue(tidelock("read", *where, "--run", "back", "--feed", "ant0", "--follow", "--to", 20) == sent)
 
 
