@@ -1,0 +1,11 @@
+# 1488: A delayed, interrupted submission becomes the latest run, and gets the next one's frames
+
+**Open.** `submit --name dusk` is held up in the network, and interrupted. `submit --name dawn` exits 0. Then the first arrives. A `feed` with no `--run` is acknowledged for dusk, and dawn gets nothing.
+
+**Promise.** Without `--run` a command means the run that was last submitted, and a late order undoes no later one.
+
+**Cause.** The fix of [1201](1201-interrupted-order.md) compares only orders for one name (`OrderBook::Entry::undoes`). But a submission also sets the cluster's latest run.
+
+**Test.** `tests/system/failover/late_submission_does_not_become_the_latest_run.py`.
+
+**Found by** a tester of the core's fixes.
