@@ -81,12 +81,17 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   room_.obey(directive.cuts, plan_);
   logs_.note_rewind_points(
       [&](LogId log) { return plan_.computes() ? runner_->rewind_point(graph_->log(log).node) : kForever; });
+  to_leave_ = directive.room_to_leave.value_or(to_leave_);
+  logs_.repairer().leave_room(to_leave_.by_repairs, to_leave_.by_last_copies);
+  computed_->checkpoints.leave_room(to_leave_.by_checkpoints);
+  computed_->stretches.leave_room(to_leave_.by_records);
   computed_->replicator.obey(directive);
   if (directive.keep) counters_.keep(*directive.keep, *graph_);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
   for (const auto& [feed, end] : directive.feed_limits) logs_.limit(feed, end);
   for (const LogId feed : directive.restarts) sources_.restart_outdated(feed);
   for (const auto [log, epoch, shard] : directive.pressing_repairs) logs_.press_repair(log, {epoch, shard});
+  for (const auto [log, epoch, shard] : directive.unfit_repairs) logs_.repairer().undo(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.read_backs) logs_.read_back(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.releases) logs_.release(log, {epoch, shard});
 }

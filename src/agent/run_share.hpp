@@ -47,7 +47,11 @@ class RunShare {
   // If it has a checkpoint beyond these rounds, by node, it stops its nodes and forgets all checkpoints, and reads the
   // folder again with the next plan. The logs go on, since a process must not take up a role in one epoch twice.
   void forget_beyond(const std::vector<Round>& rounds);
-  RoomRequest room() const { return room_.request(computed_ ? computed_->checkpoints.most_bytes_of_a_cut() : 0); }
+  // None is set aside for a run that has to leave room for others.
+  RoomRequest room() const {
+    if (to_leave_.by_checkpoints > 0) return {};
+    return room_.request(computed_ ? computed_->checkpoints.most_bytes_of_a_cut() : 0);
+  }
   bool disk_full() const { return logs_.disk_full() || (computed_ && computed_->checkpoints.disk_full()); }
 
  private:
@@ -72,6 +76,7 @@ class RunShare {
   LogService logs_;
   Sources sources_;
   CheckpointRoom room_;
+  RoomToLeave to_leave_;
   std::unique_ptr<Computed> computed_;
   std::optional<RoundSet> stretches_wanted_;
   CounterFile counters_;

@@ -134,6 +134,10 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool 
     keys.push_back(found->first);
   }
   if (keys.empty()) return;
+  std::uint64_t size = 0;
+  for (const Snapshot& snapshot : snapshots) size += snapshot.bytes.size();
+  const Booking booking = disk_.book(leaving_bytes_ > 0 ? size : 0, leaving_bytes_);
+  if (!booking) return;
   mark(keys, OnDisk::writing);
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = path_for(run_, cut, loop_.random());
@@ -142,14 +146,15 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool 
   for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
     bytes_of_cut += kept->second.snapshot.bytes.size();
   most_bytes_of_a_cut_ = std::max(most_bytes_of_a_cut_, bytes_of_cut);
-  write(path, bundle, 0, frees_room, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
-    const bool full = result == DiskResult::full;
-    full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
-    mark(keys, full ? OnDisk::no : OnDisk::yes);
-    if (full) return disk_.remove(path);
-    files_[path] = {keys, bytes, keys.front().first};
-    on_change_();
-  });
+  write(path, bundle, 0, frees_room,
+        [this, path, keys, booking, bytes = Buffer::total_size(bundle)](DiskResult result) {
+          const bool full = result == DiskResult::full;
+          full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
+          mark(keys, full ? OnDisk::no : OnDisk::yes);
+          if (full) return disk_.remove(path);
+          files_[path] = {keys, bytes, keys.front().first};
+          on_change_();
+        });
 }
 
 // A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.

@@ -46,6 +46,8 @@ class CheckpointStore {
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
   // Only a cut that `frees_room` once it is safe may take what is set aside, or the last room of the logs.
   void persist(Round cut, const std::vector<NodeId>& nodes, bool frees_room);
+  // It persists nothing that would leave less free. That does not count as a full disk.
+  void leave_room(std::uint64_t bytes) { leaving_bytes_ = bytes; }
   // Drops the snapshots for which `obsolete` holds, and the files that had no others. One that cannot be read just
   // now stays for as long as its cut `is_wanted` of any node.
   void drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete,
@@ -84,6 +86,7 @@ class CheckpointStore {
   std::string scrubbed_last_;
   std::size_t unread_files_ = 0;
   std::uint64_t most_bytes_of_a_cut_ = 0;
+  std::uint64_t leaving_bytes_ = 0;
   Time full_until_{};
   Lifetime life_;
 };

@@ -95,10 +95,13 @@ void StretchStore::add(std::vector<Snapshot> records) {
   const std::vector<NodeId> nodes = nodes_of(records);
   const File file{stretch_of(records[0].cut), group_of(nodes)};
   if (groups_.try_emplace(file.second, nodes).first->second != nodes) return;
+  const Buffers bundle = make_bundle(run_, records);
+  last_bytes_ = Buffer::total_size(bundle);
+  const Booking booking = disk_.book(leaving_bytes_ > 0 ? last_bytes_ : 0, leaving_bytes_);
+  if (!booking) return;
   for (const NodeId node : nodes) writing_.emplace(file.first, node);
   ++writes_;
-  const Buffers bundle = make_bundle(run_, records);
-  disk_.replace(path(file), bundle, life_.guard([this, file, size = Buffer::total_size(bundle)](DiskResult result) {
+  disk_.replace(path(file), bundle, life_.guard([this, file, booking, size = last_bytes_](DiskResult result) {
     --writes_;
     for (const NodeId node : groups_.at(file.second)) writing_.erase({file.first, node});
     if (result != DiskResult::ok) return;

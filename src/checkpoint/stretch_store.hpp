@@ -34,6 +34,9 @@ class StretchStore {
   // Writes those that it lacks, all of one stretch, as one file. A disk that is full or far behind goes without: an
   // audit then starts a stretch earlier.
   void add(std::vector<Snapshot> records);
+  void leave_room(std::uint64_t bytes) { leaving_bytes_ = bytes; }  // To it, the disk is full when so much is free.
+  // For another file like the last.
+  bool has_room() const { return leaving_bytes_ == 0 || disk_.book(last_bytes_, leaving_bytes_); }
   // Gives those that it has and finds sound.
   void read(StretchId id, const std::vector<NodeId>& nodes, std::function<void(std::vector<Snapshot>)> done);
   void keep_only(const RoundSet& stretches);
@@ -58,6 +61,8 @@ class StretchStore {
   std::map<NodeId, RoundSet> sound_;
   std::set<std::pair<StretchId, NodeId>> writing_;
   std::size_t writes_ = 0;
+  std::uint64_t last_bytes_ = 0;
+  std::uint64_t leaving_bytes_ = 0;
   std::size_t unread_groups_ = 0;
   File scrubbed_last_;
   Lifetime life_;

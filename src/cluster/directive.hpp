@@ -65,6 +65,15 @@ struct CopyName {
   TL_FIELDS(log, epoch, shard)
 };
 
+// How many bytes each of a run's writers must leave free on one disk; see coordinator/runs/room_account.hpp.
+struct RoomToLeave {
+  std::uint64_t by_repairs = 0;
+  std::uint64_t by_last_copies = 0;
+  std::uint64_t by_checkpoints = 0;
+  std::uint64_t by_records = 0;
+  TL_FIELDS(by_repairs, by_last_copies, by_checkpoints, by_records)
+};
+
 struct RunDirective {
   // Since round 0 was due, so that machines' own wall clocks do not matter.
   std::optional<std::int64_t> schedule_age_ns;
@@ -79,10 +88,12 @@ struct RunDirective {
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/runs/feed_limits.hpp.
   std::optional<ShownCounts> keep;
-  std::vector<LogId> restarts;       // Its outdated sources of these feeds can be spared now.
-  std::map<LogId, Round> committed;  // Of its nodes' feeds that have no head to say so.
+  std::vector<LogId> restarts;               // Its outdated sources of these feeds can be spared now.
+  std::map<LogId, Round> committed;          // Of its nodes' feeds that have no head to say so.
+  std::optional<RoomToLeave> room_to_leave;  // Without it, the last one stands.
+  std::vector<CopyName> unfit_repairs;       // What has been fetched of these may be given up.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, restarts, committed)
+            pressing_repairs, feed_limits, keep, restarts, committed, room_to_leave, unfit_repairs)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -36,6 +37,9 @@ struct RoomRequest {
   std::uint64_t leaving_bytes = 0;  // What must still be free afterwards.
 };
 using RoomRequests = std::map<RunId, RoomRequest>;
+
+// Bytes that a writer is about to write. They count as taken for as long as it holds this, and it may lower them.
+using Booking = std::shared_ptr<std::uint64_t>;
 
 struct FileInfo {
   std::string name;
@@ -103,6 +107,19 @@ class Disk {
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.
   virtual Duration longest_wait() = 0;
+
+  // Null unless that leaves so much free, beyond all other bookings.
+  Booking book(std::uint64_t bytes, std::uint64_t leaving_bytes) {
+    std::erase_if(bookings_, [](const Booking& booking) { return booking.use_count() == 1; });
+    std::uint64_t booked = bytes;
+    for (const Booking& booking : bookings_) booked += *booking;
+    const std::uint64_t free = free_bytes();
+    if (bytes > 0 && (booked > free || free - booked < leaving_bytes)) return nullptr;
+    return bookings_.emplace_back(std::make_shared<std::uint64_t>(bytes));
+  }
+
+ private:
+  std::vector<Booking> bookings_;
 };
 
 }  // namespace tidelock

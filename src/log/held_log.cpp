@@ -109,6 +109,17 @@ void HeldLog::release(CopyId id) {
   replicas_.erase(id);
 }
 
+bool HeldLog::begin_again(CopyId id) {
+  const Segment* segment = layout().find_segment(id.first);
+  Replica* copy = replica(id);
+  if (segment == nullptr || copy == nullptr || !copy->idle() || !copy->has_files()) return false;
+  if (copy->durable().covers(layout().kept(segment->rounds))) return false;  // It may have been counted on by now.
+  copy->trim(kForever);
+  replicas_.erase(id);
+  open(id, segment->code.k);
+  return true;
+}
+
 // Files that no segment accounts for stay. They hold what was never acknowledged, or what a recovery has not heard of.
 void HeldLog::trim() {
   std::vector<CopyId> mine;

@@ -76,6 +76,8 @@ class HeldLog {
   void limit(Round end);  // See Head.
   // Deletes its copy of a segment that other machines hold now.
   void release(CopyId id);
+  // Deletes what it has of a sealed segment that it is still to hold. False if it cannot just now.
+  bool begin_again(CopyId id);
 
   // Both drop the connection if this machine does not have the role.
   void adopt_writer(ConnectionPtr connection, const Message& first);

@@ -24,6 +24,10 @@ Repairer::Repairer(const LogHost& host, HeldLogs& logs)
 
 void Repairer::press(LogId log, CopyId id) { pressed_until_[{log, id}] = host_.access.loop.now() + kPressMemory; }
 
+void Repairer::undo(LogId log, CopyId id) {
+  if (begun_from_nothing_.contains({log, id}) && logs_.at(log).begin_again(id)) jobs_.erase({log, id});
+}
+
 void Repairer::look() {
   std::erase_if(pressed_until_, [&](const auto& each) { return each.second < host_.access.loop.now(); });
   for (auto& [key, job] : jobs_) job.needed = false;
@@ -41,6 +45,7 @@ void Repairer::look() {
     }
   }
   std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
+  std::erase_if(begun_from_nothing_, [&](const Key& key) { return !jobs_.contains(key); });
   start_jobs();
 }
 
@@ -73,6 +78,7 @@ void Repairer::start_jobs() {
 void Repairer::rest(Job& job) {
   job.active = false;
   job.cursor = 0;
+  job.room.reset();
   job.resume_at = host_.access.loop.now() + 5 * kLookPeriod;
   if (std::exchange(is_start_due_, true)) return;
   host_.access.loop.after(kDiskPoll, life_.guard([this] {
@@ -101,18 +107,21 @@ void Repairer::step(Key key, Job& job) {
     return host_.access.loop.after(kDiskPoll, again);
   }
 
-  // A run that trims frees room only as long as it can save outputs and checkpoints.
-  // One that has ended may be resumed, but half of that room is given to a copy that it would complete.
-  const bool is_trimmed = host_.access.directory.logs[key.first].trimmed > 0;
-  if (const std::uint64_t free = host_.disk.free_bytes(); is_trimmed && free < host_.tuning.file_bytes) {
-    const std::uint64_t lacking = replica.durable().missing(duty->kept).count() * replica.format().record_bytes();
-    const std::uint64_t half = host_.tuning.file_bytes / 2;
-    const bool has_ended = host_.access.directory.ended();
-    if (!job.urgent && (lacking + half > free || !has_ended)) return rest(job);
-    // A last copy that cannot be completed leaves half, or the run would never free the room for the rest of it.
-    if (job.urgent && !job.holds_log_up && !has_ended && free < half && lacking > free) return rest(job);
-  }
+  if (!job.holds_log_up && !finds_room(job, replica, *duty)) return rest(job);
+  const bool is_sealed = host_.access.directory.logs[key.first].find_segment(key.second.first) != nullptr;
+  if (is_sealed && !replica.has_files() && replica.idle()) begun_from_nothing_.insert(key);
   fetch(key, job, *duty, gap);
+}
+
+// Records that have decayed are mended in place, and take no room.
+bool Repairer::finds_room(Job& job, const Replica& replica, const Duty& duty) const {
+  const std::uint64_t lacking = job.room ? *job.room
+                                         : replica.decayed().missing(replica.durable().missing(duty.kept)).count() *
+                                               replica.format().record_bytes();
+  job.room.reset();
+  job.room = host_.disk.book(lacking, leaving_bytes_);
+  if (job.room || !job.urgent) return job.room != nullptr;
+  return lacking <= kLogBatchBytes || host_.disk.free_bytes() >= last_copy_leaves_bytes_;
 }
 
 void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
@@ -123,6 +132,7 @@ void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
       [this, key, &job, gap, k = duty.shard == kWhole ? 1 : segment.code.k](const Frames& frames, Round next_held) {
         Replica* replica = logs_.at(key.first).replica(key.second);
         if (replica != nullptr) replica->store(frames.first, frames.records);
+        if (job.room) *job.room -= std::min<std::uint64_t>(*job.room, frames.records.size());
         job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();
         if (job.urgent) return step(key, job);
         host_.throttle->spend(frames.records.size() * k);  // To make one shard, it may have been sent k.

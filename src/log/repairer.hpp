@@ -2,6 +2,8 @@
 // old or empty disk, a torn tail and a flipped bit are all the same to it: rounds that should be here and are not.
 #pragma once
 
+#include <set>
+
 #include "log/gatherer.hpp"
 #include "log/held_log.hpp"
 
@@ -15,6 +17,13 @@ class Repairer {
   void look();
   // For a moment, that repair goes before the others, and is not throttled.
   void press(LogId log, CopyId id);
+  // A repair goes on only while all of it would leave so much free. That of a last copy takes what it can.
+  void leave_room(std::uint64_t bytes, std::uint64_t bytes_for_last_copies) {
+    leaving_bytes_ = bytes;
+    last_copy_leaves_bytes_ = bytes_for_last_copies;
+  }
+  // Gives back the room of an unfinished copy, if this repairer has fetched all that there is of it.
+  void undo(LogId log, CopyId id);
 
  private:
   using Key = std::pair<LogId, CopyId>;
@@ -23,6 +32,7 @@ class Repairer {
     bool urgent;  // It is not throttled.
     Gatherer gatherer;
     Round cursor = 0;  // Moves past gaps that nobody could fill, so that they do not hide those after them.
+    Booking room;      // For the rest, while it is active.
     Time resume_at{};
     bool holds_log_up = false;  // It is closed meanwhile, so this waits for no turn.
     bool active = false;
@@ -32,6 +42,7 @@ class Repairer {
 
   void start_jobs();
   void step(Key key, Job& job);
+  bool finds_room(Job& job, const Replica& replica, const Duty& duty) const;
   void fetch(Key key, Job& job, const Duty& duty, Rounds gap);
   void rest(Job& job);
 
@@ -39,6 +50,9 @@ class Repairer {
   HeldLogs& logs_;
   std::map<Key, Job> jobs_;
   std::map<Key, Time> pressed_until_;
+  std::set<Key> begun_from_nothing_;
+  std::uint64_t leaving_bytes_ = 0;
+  std::uint64_t last_copy_leaves_bytes_ = 0;
   bool is_start_due_ = false;
   Ticker ticker_;
   Lifetime life_;

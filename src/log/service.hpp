@@ -23,6 +23,7 @@ class LogService {
   void note_rewind_points(const std::function<Round(LogId)>& of_log) {
     for (auto& [log, held] : logs_) held.note_rewind_point(of_log(log));
   }
+  Repairer& repairer() { return repairer_; }
   void press_repair(LogId log, CopyId id) { repairer_.press(log, id); }
   void read_back(LogId log, CopyId id) { read_backs_.ask(log, id); }
   void release(LogId log, CopyId id);

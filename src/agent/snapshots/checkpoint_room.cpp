@@ -21,6 +21,18 @@ std::uint64_t sealed_bytes(const Plan& plan, MachineId self) {
   return bytes;
 }
 
+// The most that the logs which are written here keep, with a file each of rounds that have been trimmed.
+double retained_bytes(const Plan& plan, MachineId self) {
+  const auto rounds = static_cast<double>(plan.options.retain);
+  double bytes = 0;
+  for (const LogLayout& log : plan.logs) {
+    const Code code = log.tail.ensemble.code;
+    if (log.tail.ensemble.includes(self))
+      bytes += rounds * code.shard_bytes(code.shard_of(0), log.frame_bytes) + static_cast<double>(kFileBytes) / code.k;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 CheckpointRoom::CheckpointRoom(const std::vector<FileInfo>& log_files) {
@@ -42,6 +54,10 @@ void CheckpointRoom::follow(const Plan& plan, const Graph& graph, MachineId self
   for (NodeId node = 0; node < plan.placement.size(); ++node) by_machine[plan.placement[node]] += snapshot_bytes_[node];
   const std::uint64_t copies = plan.options.retain == kForever ? kCopies : kMostCopies;
   share_bytes_ = std::min(copies * std::ranges::max(by_machine), std::reduce(by_machine.begin(), by_machine.end()));
+  for_logs_bytes_ = first_free_bytes_ / 2;
+  if (plan.options.retain != kForever)
+    for_logs_bytes_ =
+        static_cast<std::uint64_t>(std::min(static_cast<double>(for_logs_bytes_), retained_bytes(plan, self)));
   has_checkpoint_ |= !plan.cuts.empty() && !plan.has_kept_cells() && std::ranges::min(plan.cuts) > plan.blank_cut();
   // An agent that is restarted on a full disk must have its room back before the seals, or other writes will take it.
   Round trimmed = 0;
@@ -50,11 +66,12 @@ void CheckpointRoom::follow(const Plan& plan, const Graph& graph, MachineId self
   log_bytes_ = std::max(found_bytes_, sealed_bytes(plan, self));
 }
 
-// The first checkpoint lets none go, so there is room for that one besides. The logs are left half of the disk, and
-// enough to fill a file, or no trim could free anything. A run that is refused takes its checkpoints as they fit.
+// The first checkpoint lets none go, so there is room for that one besides. The logs are left what their retention
+// needs, up to half of the disk, and enough to fill a file, or no trim could free anything. A run that is refused takes
+// its checkpoints as they fit.
 RoomRequest CheckpointRoom::request(std::uint64_t seen_bytes) const {
   if (!is_wanted_) return {};
-  const std::uint64_t for_logs = std::max(kFileBytes, first_free_bytes_ / 2);
+  const std::uint64_t for_logs = std::max(kFileBytes, for_logs_bytes_);
   return {std::max(share_bytes_, seen_bytes) * (has_checkpoint_ ? 1 : 2), for_logs - std::min(for_logs, log_bytes_)};
 }
 

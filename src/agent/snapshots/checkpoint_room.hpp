@@ -31,6 +31,7 @@ class CheckpointRoom {
   bool has_checkpoint_ = false;
   std::uint64_t share_bytes_ = 0;       // The most that this machine expects to have of one checkpoint.
   std::uint64_t first_free_bytes_ = 0;  // When the room came to be wanted.
+  std::uint64_t for_logs_bytes_ = 0;    // What they are left of that.
   std::uint64_t log_bytes_ = 0;         // Of the sealed segments that are here.
   std::uint64_t found_bytes_ = 0;       // Of those files, until the logs are next trimmed.
   std::optional<Round> trimmed_;        // The sum over the logs.

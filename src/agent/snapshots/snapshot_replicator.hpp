@@ -30,6 +30,7 @@ class SnapshotReplicator {
       if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes, room_.is_for(order));
     }
     for (const SnapshotOrder& order : directive.record_orders) {
+      if (!stretches_.has_room()) break;
       std::erase_if(missing.emplace_back(order).nodes,
                     [&](NodeId node) { return stretches_.has(stretch_of(order.cut), node); });
     }

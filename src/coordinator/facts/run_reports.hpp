@@ -1,6 +1,7 @@
 // What the machines say of one run, and how they stand, as of the failure detector's last update.
 #pragma once
 
+#include "cluster/directive.hpp"
 #include "coordinator/health/failure_detector.hpp"
 #include "core/machine_set.hpp"
 
@@ -16,7 +17,7 @@ class RunReports {
   std::size_t workers() const { return detector_.workers(); }
   const Racks& racks() const { return detector_.racks(); }
   const Seats& seats() const { return detector_.seats(); }
-  const Seats& roomy_seats() const { return detector_.roomy_seats(); }
+  const Seats& roomy_seats() const { return roomy_seats_ ? *roomy_seats_ : detector_.roomy_seats(); }
   bool takes_work(MachineId id) const { return detector_.takes_work(id); }
   bool is_leaving(MachineId id) const { return detector_.is_leaving(id); }
   // Drained or forgotten, and so not expected to hold anything, whether or not it is up.
@@ -25,11 +26,17 @@ class RunReports {
   }
   bool calling_roll() const { return detector_.calling_roll(); }
   bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id) || kept_for_others_.contains(id); }
-  // The same, for a run to which those disks are as good as full.
-  RunReports without_room_on(MachineSet machines) const {
+  // The same, for a run to which those disks are as good as full, and which must leave so much on each machine.
+  RunReports with_room(MachineSet kept_for_others, std::span<const RoomToLeave> to_leave) const {
     RunReports reports = *this;
-    reports.kept_for_others_ = std::move(machines);
+    reports.kept_for_others_ = std::move(kept_for_others);
+    reports.to_leave_ = to_leave;
+    if (!reports.kept_for_others_.empty())
+      reports.roomy_seats_ = Seats(racks(), [&](MachineId id) { return takes_work(id) && !reports.short_of_disk(id); });
     return reports;
+  }
+  bool has_room_to_repair(MachineId id, std::uint64_t bytes) const {
+    return free_bytes(id).value_or(0) >= bytes + (id < to_leave_.size() ? to_leave_[id].by_repairs : 0);
   }
   // A machine with a slow disk follows no log, and if that is not enough, it leads none either.
   bool is_too_slow_to_follow(MachineId id) const {
@@ -107,6 +114,8 @@ class RunReports {
   const ClusterRecord& cluster_;
   RunId run_;
   MachineSet kept_for_others_;
+  std::optional<Seats> roomy_seats_;  // Without those.
+  std::span<const RoomToLeave> to_leave_;
   bool lenient_ = false;
 };
 

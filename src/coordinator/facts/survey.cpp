@@ -1,5 +1,7 @@
 #include "coordinator/facts/survey.hpp"
 
+#include "log/record.hpp"
+
 namespace tidelock {
 
 bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) const {
@@ -23,6 +25,7 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   const bool is_too_wide = !wants_wholes && seats.width(is_feed, in_service) < wanted;
   most_in_a_rack = seats.limit_for(wanted, is_too_wide ? code.n - code.k : code.losses());
   const RoundSet kept = plan.logs[log].kept(rounds);
+  kept_rounds = kept.count();
 
   std::vector<Holder> done;
   std::vector<Holder> fetching;
@@ -37,6 +40,10 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
       (!repeats(holder, complete) && complete.size() < most ? complete : done).push_back(holder);
     } else if (plan.machines[holder.machine].up && !reports.short_of_disk(holder.machine)) {
       fetching.push_back(holder);
+      const Round lacking = copy == nullptr ? 0 : copy->missing(kept).count();
+      if (lacking > 0 &&
+          !reports.has_room_to_repair(holder.machine, copy_bytes(plan.logs[log], code, holder.shard, lacking)))
+        cramped.push_back(holder);
     }
   }
   able = complete;
@@ -105,6 +112,37 @@ std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const R
     }
   }
   return spares;
+}
+
+std::uint64_t copy_bytes(const LogLayout& log, Code code, Shard shard, Round rounds) {
+  return rounds * RecordFormat(0, 0, 0, code.shard_bytes(shard, log.frame_bytes)).record_bytes();
+}
+
+CopiesByMachine unfit_repairs(const Plan& plan, const RunReports& reports) {
+  CopiesByMachine copies;
+  for (LogId log = 0; log < plan.logs.size() && !reports.calling_roll(); ++log) {
+    const LogLayout& layout = plan.logs[log];
+    for (const Segment& segment : layout.sealed) {
+      const std::uint64_t most_bytes = copy_bytes(layout, segment.code, kWhole, segment.rounds.count());
+      const auto is_roomy = [&](const Holder& holder) {
+        return reports.has_room_to_repair(holder.machine, most_bytes);
+      };
+      if (std::ranges::all_of(segment.holders, is_roomy)) continue;
+      const Survey survey(plan, reports.lenient(), log, segment, segment.rounds);
+      if (survey.is_full() || survey.cramped.empty()) continue;
+      Coverage others(segment.code);
+      for (const Holder& holder : segment.holders) {
+        const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
+        if (copy != nullptr && copy->covers(layout.kept(segment.rounds))) others.add(holder.shard, *copy);
+      }
+      const bool may_go = others.with_copies(2).covers(layout.kept(segment.rounds));
+      for (const Holder& holder : survey.cramped) {
+        std::vector<CopyName>& names = copies[holder.machine];
+        if (may_go) names.push_back({log, segment.epoch, holder.shard});
+      }
+    }
+  }
+  return copies;
 }
 
 CopiesByMachine copies_to_read_back(const Plan& plan, const RunReports& reports) {

@@ -28,6 +28,8 @@ struct Survey {
   std::vector<Holder> surplus;   // Of the complete ones, those that would be too many to lose with their rack.
   std::vector<Holder> seconds;   // They have the same in other racks, or can be expected to.
   bool lacks_seconds = false;    // Some are missing, or not complete.
+  std::vector<Holder> cramped;   // Those that are to fetch more than they have room for.
+  Round kept_rounds = 0;
   Coverage coverage;
   bool all_answered = true;
 
@@ -56,6 +58,12 @@ struct SpareCopy {
 std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const RunReports& reports);
 
 using CopiesByMachine = std::map<MachineId, std::vector<CopyName>>;
+
+// What a copy of so many rounds takes on a disk.
+std::uint64_t copy_bytes(const LogLayout& log, Code code, Shard shard, Round rounds);
+
+// The machines that have no room for some repair, each with those of its unfinished copies that nothing rests on.
+CopiesByMachine unfit_repairs(const Plan& plan, const RunReports& reports);
 
 // Those of the heirs of every spare copy.
 CopiesByMachine copies_to_read_back(const Plan& plan, const RunReports& reports);

@@ -56,25 +56,34 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
   segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
 }
 
-// While a log is being trimmed, its repair leaves a file's worth of a disk free. So such a holder would never finish,
-// nor ever be found short of room.
+// A repair that cannot fit does not begin. So such a holder would never finish, nor ever be found short of room.
 bool SegmentSteering::replace_cramped(LogId log, Segment& segment, const Survey& survey) {
-  if (plan_.logs[log].trimmed == 0 || survey.is_full()) return false;
-  if (survey.complete.size() < (survey.wants_wholes ? 1 : segment.code.k)) return false;  // What it has may be needed.
-  const auto is_cramped = [&](MachineId id) {
-    return reports_.free_bytes(id).value_or(kForever) < LogTuning{}.file_bytes;
-  };
-  const auto fetching = std::span(survey.able).subspan(survey.complete.size());
-  const auto holder = std::ranges::find_if(fetching, is_cramped, &Holder::machine);
-  if (holder == fetching.end()) return false;
-  std::vector<Holder> others = survey.able;
-  std::erase(others, *holder);
-  const MachineId other = ensembles_.pick_helper(others, bytes_of(log, segment, holder->shard), [&](MachineId id) {
-    return !is_cramped(id) && !segment.is_held_by(id) && !survey.repeats({id, holder->shard}, others);
-  });
-  if (other == kNoMachine) return false;
-  std::ranges::replace(segment.holders, *holder, Holder{other, holder->shard});
-  return true;
+  if (survey.is_full()) return false;
+  const Racks& racks = reports_.racks();
+  for (const Holder& holder : survey.cramped) {
+    Coverage rest(segment.code);
+    for (const Holder& other : segment.holders) {
+      const RoundSet* copy = reports_.copy_on(other, log, segment.epoch);
+      if (copy != nullptr && other != holder) rest.add(other.shard, *copy);
+    }
+    const RoundSet has = reports_.copy_on(holder, log, segment.epoch)->within(plan_.logs[log].kept(segment.rounds));
+    if (!rest.readable().covers(has) || plan_.logs[log].recompute.overlaps(segment.rounds)) continue;
+
+    std::vector<Holder> others = survey.able;
+    const bool is_second = std::erase(others, holder) == 0;
+    const auto first = std::ranges::find(survey.surplus, holder.shard, &Holder::shard);
+    if (is_second && std::ranges::count(survey.seconds, holder) == 0) continue;
+    const MachineId other = ensembles_.pick_helper(
+        is_second ? std::vector<Holder>{} : others, bytes_of(log, segment, holder.shard), [&](MachineId id) {
+          return has_room(id, log, segment, holder.shard, survey) &&
+                 std::ranges::count(segment.holders, Holder{id, holder.shard}) == 0 &&
+                 (is_second ? racks.of(id) != racks.of(first->machine) : !survey.repeats({id, holder.shard}, others));
+        });
+    if (other == kNoMachine) continue;
+    std::ranges::replace(segment.holders, holder, Holder{other, holder.shard});
+    return true;
+  }
+  return false;
 }
 
 // One that is down stays listed until others have all that it had, since it may have the last sound copy of some round.
@@ -113,15 +122,17 @@ std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, 
   while (able.size() < survey.wanted) {
     Shard shard = survey.wants_wholes ? kWhole : 1;
     while (shard != kWhole && std::ranges::count(able, shard, &Holder::shard) > 0) ++shard;
-    const auto pick_but = [&](const std::set<MachineId>& spared) {
+    const auto pick_but = [&](const std::set<MachineId>& spared, bool must_fit = true) {
       return ensembles_.pick_helper(able, bytes_of(log, segment, shard), [&](MachineId id) {
-        return !spared.contains(id) && !survey.repeats({id, shard}, able);
+        return !spared.contains(id) && !survey.repeats({id, shard}, able) &&
+               (!must_fit || has_room(id, log, segment, shard, survey));
       });
     };
     // The emptiest machine has just been given the lost one's nodes, and a seal should not wait behind their backlog.
     const bool holds_log_up = segment.epoch == plan_.logs[log].tail.epoch;
     MachineId machine = holds_log_up ? pick_but(hosts_of_the_newest_cells(plan_)) : kNoMachine;
     if (machine == kNoMachine) machine = pick_but({});
+    if (machine == kNoMachine) machine = pick_but({}, false);
     if (machine == kNoMachine) break;
     able.push_back({machine, shard});
   }

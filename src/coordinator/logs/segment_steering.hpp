@@ -28,6 +28,9 @@ class SegmentSteering {
   std::uint32_t bytes_of(LogId log, const Segment& segment, Shard shard) const {
     return segment.code.shard_bytes(shard, plan_.logs[log].frame_bytes);
   }
+  bool has_room(MachineId id, LogId log, const Segment& segment, Shard shard, const Survey& survey) const {
+    return reports_.has_room_to_repair(id, copy_bytes(plan_.logs[log], segment.code, shard, survey.kept_rounds));
+  }
   bool replace_cramped(LogId log, Segment& segment, const Survey& survey);
   bool is_needless(const Holder& holder, const Survey& survey) const;
 

@@ -3,7 +3,7 @@
 namespace tidelock {
 namespace {
 
-constexpr double kFileBytes = LogTuning{}.file_bytes;  // A trim frees whole files.
+constexpr double kFileBytes = RoomAccount::kFileBytes;
 constexpr double kCheckpointsKept = 8;
 // So much is always allowed, so that the graph never waits for a feed that waits for the graph.
 constexpr double kLeastLeadBytes = 8 * kMiB;
@@ -18,13 +18,13 @@ struct Room {
   double all_bytes = 0;             // Likewise, of all its logs, whether or not they are trimmed.
   double owed_bytes = 0;            // For the output of the input that is there.
   double most_owed_bytes = 0;       // For all the output that will ever be kept.
-  double input_to_come_bytes = 0;   // Before its feeds are trimmed as fast as they grow.
-  double lagging_bytes = 0;         // The part of that which some feeds lack, and others have got past.
-  double of_others_bytes = 0;       // What other runs need.
+  double lagging_bytes = 0;         // Of input that some feeds lack, and others have got past.
+  RoomClaim of_others;
 
   double left_of(double free_bytes) const {
     // On a small disk the estimate may be more than there is, and must not leave the feeds nothing.
-    return free_bytes - std::min(fixed_bytes + lagging_bytes + of_others_bytes, (free_bytes + unread_bytes) / 2);
+    const double wanted_bytes = fixed_bytes + lagging_bytes + of_others.wanted_bytes;
+    return free_bytes - std::max(of_others.needed_bytes, std::min(wanted_bytes, (free_bytes + unread_bytes) / 2));
   }
 
   // How many more rounds of input fit. An output grows only with the input, and only until it is trimmed.
@@ -36,8 +36,9 @@ struct Room {
 
 double rounds_between(Round first, Round end) { return static_cast<double>(end - std::min(first, end)); }
 
-std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
+std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run, const RoomAccount& account) {
   std::vector<Room> rooms(plan.machines.size());
+  for (MachineId id = 0; id < rooms.size(); ++id) rooms[id].of_others = account.of_others(id);
   Round fed_end = 0;
   for (LogId feed = 0; run.graph().is_feed(feed); ++feed) fed_end = std::max(fed_end, run.progress().committed(feed));
   double rounds_in_a_file = kFileBytes;  // Of the widest feed.
@@ -60,7 +61,6 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
         room.feed_bytes += bytes;
         room.unread_bytes += bytes * rounds_between(run.progress().furthest[run.graph().log(log).node], end);
         if (plan.options.retain == kForever) continue;
-        room.input_to_come_bytes += bytes * to_come;
         room.lagging_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
       } else if (plan.options.retain == kForever) {  // Input comes first, but for room to get a whole file trimmed.
         room.fixed_bytes += std::min(kFileBytes, bytes * rounds_in_a_file);
@@ -80,141 +80,67 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
   return rooms;
 }
 
-// The free bytes of the machines that take work, the most first.
-std::vector<std::uint64_t> roomiest_first(const Plan& plan, const RunReports& reports) {
-  std::vector<std::uint64_t> all;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (reports.takes_work(id)) all.push_back(reports.free_bytes(id).value_or(0));
+Round after(Round round, double rounds) {
+  return std::min(kForever, round + static_cast<Round>(std::clamp<double>(rounds, 0, kForever)));
+}
+
+// How many more rounds a log's members have room for.
+struct Fit {
+  double beside_others = kForever;
+  double beside_its_graph = kForever;  // Of a feed.
+  bool gives_way = false;              // The last room is for a run that will free more.
+};
+
+Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReports& reports,
+           const RoomAccount& account) {
+  Fit fit;
+  for (const Member& member : log.tail.ensemble.members) {
+    const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
+    if (!free_bytes) continue;
+    const Room& room = rooms[member.machine];
+    if (const double left = account.left_by_logs(member.machine); left > 0)
+      fit.beside_others = std::min(fit.beside_others, (static_cast<double>(*free_bytes) - left) / room.all_bytes);
+    if (!log.is_feed) continue;
+    const double most_free = account.room_in_place_of(member.machine, log);
+    fit.beside_its_graph = std::min(fit.beside_its_graph, room.rounds_within(most_free));
+    fit.gives_way |= most_free < kFileBytes && room.of_others.spare_bytes > std::max(kFileBytes, room.unread_bytes);
   }
-  std::ranges::sort(all, std::greater());
-  all.resize(std::max(all.size(), Code::kMirrors));
-  return all;
-}
-
-// A member whose disk fills is replaced, so it holds the feed back only if too few others have more room.
-std::uint64_t room_elsewhere(const LogLayout& feed, const std::vector<std::uint64_t>& roomiest) {
-  return roomiest[std::min<std::size_t>(feed.tail.ensemble.code.w, Code::kMirrors) - 1];
-}
-
-// A guest's logs stop short of what the other runs need. A retention that is far too long for the disks is no need.
-double room_for_guests(double free_bytes, double of_others_bytes) {
-  return free_bytes - kFileBytes - (of_others_bytes < 2 * free_bytes ? of_others_bytes : 0);
-}
-
-// Every open run may be given the same room, and the figure is a moment old.
-double shares_of_room(const RunReports& reports) { return static_cast<double>(reports.cluster().open.size() + 1); }
-
-std::map<LogId, Round> guest_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
-                                    const std::vector<Room>& rooms, double shares) {
-  std::map<LogId, Round> limits;
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    if (plan.logs[log].tail.state != TailState::open) continue;
-    auto fits = static_cast<double>(kForever);
-    for (const Member& member : plan.logs[log].tail.ensemble.members) {
-      if (!reports.free_bytes(member.machine)) continue;
-      const auto free_bytes = static_cast<double>(*reports.free_bytes(member.machine));
-      const Room& room = rooms[member.machine];
-      fits = std::min(fits, room_for_guests(free_bytes, room.of_others_bytes) / (room.all_bytes * shares));
-    }
-    limits[log] = std::min(kForever, run.progress().committed(log) + static_cast<Round>(std::max(fits, 0.0)));
-  }
-  return limits;
+  return fit;
 }
 
 }  // namespace
 
-RoomClaims claims_of(const Plan& plan, const RunSteering& run) {
-  RoomClaims claims;
-  if (plan.state != RunState::running || plan.options.retain == kForever || plan.options.guest) return claims;
-  for (const Room& room : rooms_of(plan, run))
-    claims.push_back({room.most_owed_bytes + room.input_to_come_bytes, room.unread_bytes});
-  return claims;
-}
-
-void add_claims(RoomClaims& total, const RoomClaims& more, double times) {
-  total.resize(std::max(total.size(), more.size()));
-  for (std::size_t id = 0; id < more.size(); ++id) {
-    total[id].needed_bytes += times * more[id].needed_bytes;
-    total[id].spare_bytes += times * more[id].spare_bytes;
-  }
-}
-
-// Room comes and goes by whole files, so a disk that was left must have gained more than that.
-MachineSet disks_to_go_round(const Plan& plan, const RunReports& reports, RoomClaims of_others,
-                             const MachineSet& before) {
-  if (!plan.options.guest || plan.ended()) return {};
-  of_others.resize(plan.machines.size());
-  double least_bytes = kLeastLeadBytes;
-  for (const LogLayout& log : plan.logs) least_bytes += log.borrowed ? 0 : shares_of_room(reports) * log.frame_bytes;
-  MachineSet tight = MachineSet::where(plan.machines.size(), [&](MachineId id) {
-    const std::optional<std::uint64_t> free_bytes = reports.free_bytes(id);
-    return free_bytes && room_for_guests(static_cast<double>(*free_bytes), of_others[id].needed_bytes) <
-                             least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
-  });
-  const Seats others(reports.racks(), [&](MachineId id) {
-    return reports.takes_work(id) && !reports.short_of_disk(id) && !tight.contains(id);
-  });
-  return others.can_open(false, reports.in_service()) ? tight : MachineSet{};
-}
-
-std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
-                                   RoomClaims of_others) {
-  std::map<LogId, Round> limits;
-  std::vector<Room> rooms = rooms_of(plan, run);
-  of_others.resize(rooms.size());
-  for (MachineId id = 0; id < rooms.size(); ++id) rooms[id].of_others_bytes = of_others[id].needed_bytes;
-  const double shares = shares_of_room(reports);
-  if (plan.options.guest) return guest_limits(plan, run, reports, rooms, shares);
-  const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
+FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
+                       const RoomAccount& account) {
+  FeedLimits limits;
+  const std::vector<Room> rooms = rooms_of(plan, run, account);
+  const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
   const CutShape& shape = run.cuts().shape();
   // One sender may supply several feeds in step, so all that are connected go by the same front.
   std::vector<Round> fronts(shape.parts);
   for (NodeId node = 0; node < shape.part.size(); ++node)
     fronts[shape.part[node]] = std::max(fronts[shape.part[node]], run.progress().furthest[node]);
 
-  for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
-    const LogLayout& layout = plan.logs[feed];
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const LogLayout& layout = plan.logs[log];
+    if (layout.borrowed) continue;
+    const Fit fit = fit_of(layout, rooms, reports, account);
+    const double fewest = std::max(0.0, std::min(fit.beside_others, fit.beside_its_graph));
+    if (layout.is_feed && rate > 0 && fewest < static_cast<double>(kForever))
+      limits.seconds_of_room = std::min(fewest / rate, limits.seconds_of_room.value_or(fewest / rate));
     if (layout.tail.state != TailState::open) continue;
-    const std::uint64_t elsewhere = room_elsewhere(layout, roomiest);
-    auto fits = static_cast<double>(kForever);
-    bool gives_way = false;
-    for (const Member& member : layout.tail.ensemble.members) {
-      const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
-      if (!free_bytes) continue;
-      const auto most_free = static_cast<double>(std::max(*free_bytes, elsewhere));
-      const Room& room = rooms[member.machine];
-      fits = std::min(fits, room.rounds_within(most_free) / shares);
-      // The last room is for a run that will free more.
-      const double spare_bytes = of_others[member.machine].spare_bytes;
-      gives_way |= most_free < kFileBytes && spare_bytes > std::max(kFileBytes, room.unread_bytes);
-    }
-    if (gives_way) {
-      limits[feed] = run.progress().committed(feed);
-      continue;
-    }
+
+    const Round committed = run.progress().committed(log);
     const double lead = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, kLeastLeadS * plan.options.clock.rate});
-    const Round front = std::max(fronts[shape.part[run.graph().log(feed).node]], layout.trimmed);
-    limits[feed] = std::max(run.progress().committed(feed) + static_cast<Round>(std::max(fits, 0.0)),
-                            front + static_cast<Round>(std::min(lead, static_cast<double>(kForever))));
+    const Round front = std::max(fronts[shape.part[run.graph().log(log).node]], layout.trimmed);
+    const Round for_graph =
+        fit.gives_way ? committed
+                      : std::max(after(committed, fit.beside_its_graph / account.shares()), after(front, lead));
+    const Round for_others = after(committed, fit.beside_others / account.shares());
+    limits.ends[log] = std::min(for_graph, for_others);
+    if (for_others < for_graph || fit.beside_others < account.shares()) limits.for_others.insert(log);
   }
   return limits;
-}
-
-std::optional<double> seconds_of_room(const Plan& plan, const RunSteering& run, const RunReports& reports) {
-  const std::vector<Room> rooms = rooms_of(plan, run);
-  const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
-  std::vector<double> rounds;
-  for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
-    for (const Member& member : plan.logs[feed].tail.ensemble.members) {
-      const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
-      if (!free_bytes || plan.logs[feed].borrowed) continue;
-      const std::uint64_t most_free = std::max(*free_bytes, room_elsewhere(plan.logs[feed], roomiest));
-      rounds.push_back(rooms[member.machine].rounds_within(static_cast<double>(most_free)));
-    }
-  }
-  const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
-  if (rounds.empty() || rate == 0) return std::nullopt;
-  return std::max(0.0, std::ranges::min(rounds)) / rate;
 }
 
 }  // namespace tidelock

@@ -76,17 +76,11 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
     steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
   }
-  add_claims(claims, claims_, -1);
-  tight_disks_ = disks_to_go_round(plan, reports, claims, tight_disks_);
-  if (steering_) {
-    steering_->steer(next, reports.without_room_on(tight_disks_), std::exchange(links_heard_, {}), ties,
-                     schedule_.settled_age());
-  }
+  const RunReports with_room = reports.with_room(tight_disks_, room_to_leave_);
+  if (steering_) steering_->steer(next, with_room, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
   if (has_counts() && plan.has_started()) {
-    feed_limits_ = feed_limits(plan, *steering_, reports, std::move(claims));
-    limits_by_head_.clear();
-    for (const auto& [feed, end] : feed_limits_) limits_by_head_[plan.logs[feed].tail.head()][feed] = end;
-    claims_ = claims_of(plan, *steering_);
+    unfit_repairs_ = unfit_repairs(plan, with_room);
+    share_room(plan, reports, std::move(claims));
     silences_.update(plan, steering_->graph(), reports, loop_.now());
   }
   keepers_.update(plan, reports);
@@ -109,6 +103,16 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
+}
+
+void OpenRun::share_room(const Plan& plan, const RunReports& reports, RoomClaims claims) {
+  const RoomAccount account(plan, steering_->graph(), reports, std::move(claims), claims_);
+  tight_disks_ = account.disks_to_go_round(tight_disks_);
+  room_to_leave_ = account.left_by_the_rest();
+  feed_limits_ = feed_limits(plan, *steering_, reports, account);
+  limits_by_head_.clear();
+  for (const auto& [log, end] : feed_limits_.ends) limits_by_head_[plan.logs[log].tail.head()][log] = end;
+  claims_ = claims_of(plan, *steering_, reports);
 }
 
 void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {
@@ -172,6 +176,8 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
   if (limits_by_head_.contains(machine)) directive.feed_limits = limits_by_head_.at(machine);
+  if (machine < room_to_leave_.size()) directive.room_to_leave = room_to_leave_[machine];
+  if (unfit_repairs_.contains(machine)) directive.unfit_repairs = unfit_repairs_.at(machine);
   directive.committed = committed_without_heads(plan, steering_->graph(), reports, machine);
   directive.restarts = sources_to_restart(plan, reports, machine);
   if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);

@@ -51,11 +51,13 @@ class OpenRun {
     return log < trimmed_.size() ? trimmed_[log] : plan.logs[log].trimmed;
   }
 
-  const std::map<LogId, Round>& limits() const { return feed_limits_; }
+  const FeedLimits& limits() const { return feed_limits_; }
   const RoomClaims& claims() const { return claims_; }
+  bool lacks_room_to_repair(MachineId id) const { return unfit_repairs_.contains(id); }
 
  private:
   bool has_counts() const { return steering_ && steering_->progress().run != 0; }
+  void share_room(const Plan& plan, const RunReports& reports, RoomClaims claims);
 
   Loop& loop_;
   RunId run_;
@@ -74,10 +76,12 @@ class OpenRun {
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
   CopiesByMachine read_backs_;
-  std::map<LogId, Round> feed_limits_;
+  CopiesByMachine unfit_repairs_;
+  FeedLimits feed_limits_;
   std::map<MachineId, std::map<LogId, Round>> limits_by_head_;
   RoomClaims claims_;
   MachineSet tight_disks_;
+  std::vector<RoomToLeave> room_to_leave_;  // By machine.
 };
 
 using OpenRuns = std::map<RunId, OpenRun>;

@@ -342,12 +342,14 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     } else if (reports.seats().racks() == 2 && in_service > 2 && status.logs.back().machines.size() == 2) {
       status.problems.push_back(plan.logs[log].title() + " has two copies of its three, since only two racks are up");
     }
-    status.logs.back().awaits_graph = run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
+    status.logs.back().awaits_graph =
+        run.limits().ends.contains(log) && needs.logs[log].end >= run.limits().ends.at(log);
     if (status.logs.back().awaits_graph)
       status.problems.push_back(
           plan.logs[log].title() +
-          (plan.options.guest ? " waits, since the room that is left on its disks is kept for the runs that record"
-                              : " waits for the graph to read it, since its disks are nearly full"));
+          (run.limits().for_others.contains(log)
+               ? " waits, since the room that is left on its disks is kept for the runs that record"
+               : " waits for the graph to read it, since its disks are nearly full"));
     status.logs.back().is_silent = run.silences().is_silent(log);
     status.logs.back().trimmed = run.trimmed(plan, log);
     if (plan.expects_more(log) && awaits_machines(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
@@ -361,7 +363,11 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
                                   : "feeds " + first_few(silent) + " are silent, while others get samples");
   }
   status.sampled = rounds_sampled(plan, steering, run.schedule_age());
-  if (plan.state == RunState::failed_but_logging) status.room_s = seconds_of_room(plan, steering, reports);
+  if (plan.state == RunState::failed_but_logging) status.room_s = run.limits().seconds_of_room;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (run.lacks_room_to_repair(id))
+      status.problems.push_back("a repair waits for room on machine " + plan.machines[id].name);
+  }
   describe_expiry(plan, steering.graph(), status);
   describe_standbys(plan, steering.graph(), reports, status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);

@@ -1,0 +1,195 @@
+#include "coordinator/runs/room_account.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "coordinator/facts/survey.hpp"
+#include "log/record.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr double kFileBytes = RoomAccount::kFileBytes;
+constexpr double kTrimLagS = 5;  // From a round's leaving the retention to its room being free.
+constexpr double kCopiesOfACheckpoint = 4;
+constexpr double kCheckpointsInARetention = 4;
+
+double rounds_between(Round first, Round end) { return static_cast<double>(Rounds{first, end}.count()); }
+bool is_recording(const Plan& plan) { return plan.options.is_original() && !plan.options.guest; }
+
+// The most that a machine has of one.
+double checkpoint_bytes(const Plan& plan, const Graph& graph) {
+  std::vector<double> states(plan.machines.size());
+  for (NodeId node = 0; node < plan.placement.size(); ++node)
+    states[plan.placement[node]] += static_cast<double>(graph.nodes[node].state_bytes);
+  return std::min(kCopiesOfACheckpoint * std::ranges::max(states), std::reduce(states.begin(), states.end()));
+}
+
+// What that machine has of those rounds, or is to fetch.
+double bytes_held(const LogLayout& log, Holder member, Rounds rounds) {
+  const Rounds in_tail = rounds.within({log.tail.first, kForever});
+  std::uint64_t bytes = copy_bytes(log, log.tail.ensemble.code, member.shard, in_tail.count());
+  for (const Segment& segment : log.sealed) {
+    const auto own = std::ranges::find(segment.holders, member.machine, &Holder::machine);
+    if (own != segment.holders.end())
+      bytes += copy_bytes(log, segment.code, own->shard, segment.rounds.within(rounds).count());
+  }
+  return static_cast<double>(bytes);
+}
+
+// How much more a recording's logs will take of one disk.
+struct Growth {
+  double kept_bytes = 0;    // For the rounds that they are to keep.
+  double most_bytes = 0;    // With those that have yet to be trimmed, or share a file with them.
+  double soon_bytes = 0;    // In the next few seconds.
+  double unread_bytes = 0;  // Of the input that is there already.
+};
+
+std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool trims) {
+  std::vector<Growth> growths(plan.machines.size());
+  const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    if (!plan.expects_more(id)) continue;
+    const LogLayout& log = plan.logs[id];
+    const Code code = log.tail.ensemble.code;
+    const Round end = run.progress().committed(id);
+    const RecordFormat format(plan.run, id, 0, code.shard_bytes(code.shard_of(0), log.frame_bytes));
+    const auto each = static_cast<double>(format.record_bytes());
+    const Round in_a_file = std::max<Round>(2, format.fit(LogTuning{}.file_bytes / code.k));
+    const Round first_in_a_file = log.trimmed - Rounds{log.tail.first, log.trimmed}.count() % in_a_file;
+    const double file_bytes = each * static_cast<double>(in_a_file);
+    const double to_come = each * rounds_between(end, plan.options.rounds);
+    const double soon = std::min(to_come, rate > 0 ? each * rate * kTrimLagS : file_bytes);
+    for (const Holder& member : log.tail.ensemble.holders()) {
+      const double kept =
+          !trims ? to_come
+                 : each * static_cast<double>(plan.options.retain) - bytes_held(log, member, {first_in_a_file, end});
+      Growth& growth = growths[member.machine];
+      growth.kept_bytes += std::clamp(kept, 0.0, to_come);
+      growth.most_bytes += std::clamp(kept + file_bytes + soon, soon, to_come);
+      growth.soon_bytes += soon;
+      if (log.is_feed)
+        growth.unread_bytes += each * rounds_between(run.progress().furthest[run.graph().log(id).node], end);
+    }
+  }
+  return growths;
+}
+
+// Old ones are kept, spread over the retention.
+double checkpoints_to_come(const Plan& plan, const RunSteering& run) {
+  const Round retain = std::max<Round>(1, plan.options.retain);
+  return kCheckpointsInARetention * rounds_between(run.progress().front(), std::min(retain, plan.options.rounds)) /
+         static_cast<double>(retain);
+}
+
+}  // namespace
+
+RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports) {
+  if (!is_recording(plan)) return {};
+  const bool trims = plan.options.retain != kForever && !plan.ended();
+  // Such a run frees room only if it can save outputs and a checkpoint, wherever it moves to, or once it is resumed.
+  const double least_bytes = plan.options.retain != kForever ? kFileBytes / 2 : 0;
+  const double checkpoints_bytes = trims ? checkpoints_to_come(plan, run) * checkpoint_bytes(plan, run.graph()) : 0;
+  RoomClaims claims;
+  for (const Growth& growth : growth_of(plan, run, trims)) {
+    const auto free_bytes = static_cast<double>(reports.free_bytes(claims.size()).value_or(0));
+    const double all_bytes = std::ceil(std::max(least_bytes, growth.most_bytes + checkpoints_bytes));
+    const bool has_a_bound = !plan.ended() && (trims || plan.options.rounds != kForever);
+    // One that nearly fits may yet be given room. A retention that is far too long for the disks is no claim.
+    claims.push_back(
+        {has_a_bound && growth.kept_bytes <= free_bytes ? all_bytes : 0,
+         growth.kept_bytes <= 2 * free_bytes ? all_bytes : std::ceil(std::max(least_bytes, growth.soon_bytes)),
+         trims ? growth.unread_bytes : 0});
+  }
+  return claims;
+}
+
+// Claims are whole numbers, so taking one out again leaves nothing of it.
+void add_claims(RoomClaims& total, const RoomClaims& more, double times) {
+  total.resize(std::max(total.size(), more.size()));
+  for (std::size_t id = 0; id < more.size(); ++id) {
+    total[id].needed_bytes += times * more[id].needed_bytes;
+    total[id].wanted_bytes += times * more[id].wanted_bytes;
+    total[id].spare_bytes += times * more[id].spare_bytes;
+  }
+}
+
+RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, RoomClaims all,
+                         const RoomClaims& own)
+    : plan_(plan), reports_(reports), all_(std::move(all)), checkpoint_bytes_(checkpoint_bytes(plan, graph)) {
+  all_.resize(plan.machines.size());
+  others_ = all_;
+  add_claims(others_, own, -1);
+}
+
+double RoomAccount::left_for_others(MachineId id) const {
+  if (plan_.options.guest) return others_[id].wanted_bytes + kFileBytes / 2;  // Its host may be resumed.
+  if (!is_recording(plan_)) return others_[id].wanted_bytes;
+  const bool fits = all_[id].needed_bytes > others_[id].needed_bytes;
+  return fits ? 0 : others_[id].needed_bytes;
+}
+
+// They stop short of the run's own checkpoint, without which nothing could be trimmed.
+double RoomAccount::left_by_logs(MachineId id) const {
+  const double bytes = left_for_others(id);
+  return bytes > 0 && plan_.options.guest ? bytes + std::max(kFileBytes / 2, checkpoint_bytes_) : bytes;
+}
+
+// A run can do without its records, so they take no room that its own logs would soon miss.
+std::vector<RoomToLeave> RoomAccount::left_by_the_rest() const {
+  const auto whole = [](double bytes) { return static_cast<std::uint64_t>(std::clamp<double>(bytes, 0, kForever)); };
+  std::vector<RoomToLeave> rooms;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    const double by_logs = left_by_logs(id);
+    rooms.push_back({.by_repairs = whole(all_[id].wanted_bytes),
+                     .by_last_copies = whole(all_[id].needed_bytes),
+                     .by_checkpoints = whole(left_for_others(id)),
+                     .by_records = whole(by_logs > 0 ? by_logs + kFileBytes : all_[id].needed_bytes)});
+  }
+  return rooms;
+}
+
+// Room comes and goes by whole files, so a disk that was left must have gained more than that.
+MachineSet RoomAccount::disks_to_go_round(const MachineSet& before) const {
+  if (!plan_.under_way()) return {};
+  double least_bytes = LogTuning{}.write_bytes;
+  for (const LogLayout& log : plan_.logs) least_bytes += log.borrowed ? 0 : shares() * log.frame_bytes;
+  MachineSet tight = MachineSet::where(plan_.machines.size(), [&](MachineId id) {
+    const std::optional<std::uint64_t> free_bytes = reports_.free_bytes(id);
+    return free_bytes && left_by_logs(id) > 0 &&
+           static_cast<double>(*free_bytes) <
+               left_by_logs(id) + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
+  });
+  const Seats others(reports_.racks(), [&](MachineId id) {
+    return reports_.takes_work(id) && !reports_.short_of_disk(id) && !tight.contains(id);
+  });
+  const auto goes_on = [&](const LogLayout& log) {
+    return log.borrowed || others.can_open(log.is_feed, reports_.in_service());
+  };
+  return !tight.empty() && std::ranges::all_of(plan_.logs, goes_on) ? tight : MachineSet{};
+}
+
+double RoomAccount::room_in_place_of(MachineId member, const LogLayout& feed) const {
+  return std::max(static_cast<double>(reports_.free_bytes(member).value_or(0)),
+                  feed.tail.ensemble.code.w > 2 ? room_on_three_ : room_on_two_);
+}
+
+// Of the roomiest that take work, and are not all in one rack.
+double RoomAccount::room_on_each_of(std::size_t machines) const {
+  std::vector<MachineId> chosen;
+  std::uint64_t most = 0;
+  while (chosen.size() < machines) {
+    MachineId best = kNoMachine;
+    most = 0;
+    for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+      const std::uint64_t free_bytes = reports_.free_bytes(id).value_or(0);
+      if (free_bytes <= most || !reports_.takes_work(id) || std::ranges::count(chosen, id) > 0) continue;
+      if (reports_.racks().beside(id, chosen) < machines - 1) std::tie(best, most) = std::pair(id, free_bytes);
+    }
+    if (best == kNoMachine) return 0;
+    chosen.push_back(best);
+  }
+  return static_cast<double>(most);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,59 @@
+// The one account of each disk's room. The recordings claim what they have yet to write, and every writer is told how
+// much it must leave free. In order of precedence:
+//
+//   1. recordings that fit, by their retention or their last round;
+//   2. other recordings, failed ones among them, and the repair of a last copy;
+//   3. other repairs, guests, replays and imports.
+//
+// journal/recovery/one-account-of-room.md has the reasons.
+#pragma once
+
+#include "coordinator/runs/run_steering.hpp"
+
+namespace tidelock {
+
+// What recordings have to do with one machine's disk.
+struct RoomClaim {
+  double needed_bytes = 0;  // By those that fit, until they end or trimming frees as much as they write.
+  double wanted_bytes = 0;  // That, and enough for the rest to go on for now.
+  double spare_bytes = 0;   // Of input that is ahead of the graph, which will be freed with no more being sent.
+};
+using RoomClaims = std::vector<RoomClaim>;  // By machine.
+
+RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports);
+void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
+
+// The account as it bears on one run, in one step. It refers to the plan and the reports.
+class RoomAccount {
+ public:
+  static constexpr double kFileBytes = LogTuning{}.file_bytes;  // A trim frees whole files.
+
+  RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, RoomClaims all, const RoomClaims& own);
+
+  const RoomClaim& of_others(MachineId id) const { return others_[id]; }
+  // What the run's logs must leave free there, and what its other writers must.
+  double left_by_logs(MachineId id) const;
+  std::vector<RoomToLeave> left_by_the_rest() const;
+  // Every open run may be given the same room, and the figure is a moment old. So each takes one of so many shares.
+  double shares() const { return static_cast<double>(reports_.cluster().open.size() + 1); }
+  // The disks that the run treats as full for the others' sake; `before` is the last answer. There are none unless it
+  // has enough others to go on with.
+  MachineSet disks_to_go_round(const MachineSet& before) const;
+  // The free bytes that a feed can count on in that member's place. One whose disk fills is replaced, if enough others
+  // in enough racks have more.
+  double room_in_place_of(MachineId member, const LogLayout& feed) const;
+
+ private:
+  double left_for_others(MachineId id) const;
+  double room_on_each_of(std::size_t machines) const;
+
+  const Plan& plan_;
+  const RunReports& reports_;
+  RoomClaims all_;
+  RoomClaims others_;
+  double checkpoint_bytes_;
+  double room_on_two_ = room_on_each_of(2);
+  double room_on_three_ = room_on_each_of(3);
+};
+
+}  // namespace tidelock
