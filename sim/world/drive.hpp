@@ -27,7 +27,12 @@ class Drive {
   std::function<void(const std::string& path, std::uint64_t offset, std::size_t size)> on_durable;
   std::uint64_t used_bytes() const { return used_bytes_; }
   std::uint64_t bytes_asked_for() const { return bytes_asked_for_; }  // By all reads so far.
-  std::uint64_t free_bytes() const { return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_); }
+  std::uint64_t free_bytes() const {
+    return std::min(capacity_bytes_ - std::min(capacity_bytes_, used_bytes_),
+                    size_bytes_ - std::min(size_bytes_, used_bytes_ + kept_bytes()));
+  }
+  // For the files and the room that is kept, together. To lower it is to have another program write.
+  void set_size(std::uint64_t bytes) { size_bytes_ = bytes; }
 
   // Faults.
   void cut_power();
@@ -40,7 +45,7 @@ class Drive {
   void plant(const std::string& path, std::string_view bytes);  // For setting the scene.
   void wipe() { restore({}); }
   static constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 40;
-  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }  // A quota on the files, whatever room is kept.
   void fail_next_syncs(unsigned count, unsigned after_sound = 0) {
     syncs_to_fail_ = count;
     sound_syncs_first_ = after_sound;
@@ -67,6 +72,10 @@ class Drive {
     std::uint64_t removals = 0;
   };
 
+  std::uint64_t kept_bytes() const {
+    const auto count = kept_bytes_.lock();
+    return count ? (*count)() : 0;
+  }
   FilePtr find(const std::string& path) const;
   void point(Name& name, FilePtr file);
   bool write(File& file, std::uint64_t offset, std::string_view bytes);  // False if only a part fitted.
@@ -81,6 +90,8 @@ class Drive {
   std::uint64_t used_bytes_ = 0;
   std::uint64_t bytes_asked_for_ = 0;
   std::uint64_t capacity_bytes_ = kAmpleBytes;
+  std::uint64_t size_bytes_ = kAmpleBytes;
+  std::weak_ptr<std::function<std::uint64_t()>> kept_bytes_;  // By the last process that kept any.
   unsigned syncs_to_fail_ = 0;
   unsigned sound_syncs_first_ = 0;
   Hang hang_ = Hang::nothing;

@@ -13,7 +13,17 @@ constexpr Duration kHangPoll = 100ms;
 
 }  // namespace
 
-ProcessDisk::ProcessDisk(Process& process) : process_(process), drive_(process.computer().drive()) {}
+ProcessDisk::ProcessDisk(Process& process)
+    : KeptRoom([this] { return drive_.free_bytes(); }),
+      process_(process),
+      drive_(process.computer().drive()),
+      kept_bytes_(
+          std::make_shared<std::function<std::uint64_t()>>([this] { return process_.alive() ? held_bytes() : 0; })) {}
+
+void ProcessDisk::keep_room(const RoomRequests& requests) {
+  drive_.kept_bytes_ = kept_bytes_;
+  grant(requests);
+}
 
 template <class Result>
 std::function<void(Result)> ProcessDisk::timed(std::function<void(Result)> done) {
@@ -97,11 +107,23 @@ void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_
 }
 
 void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  start(path, offset, bytes, Room::free, std::move(done));
+}
+
+void ProcessDisk::write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  start(path, offset, bytes, Room::kept, std::move(done));
+}
+
+void ProcessDisk::write_leaving_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  start(path, offset, bytes, Room::plentiful, std::move(done));
+}
+
+void ProcessDisk::start(const std::string& path, std::uint64_t offset, const Buffers& bytes, Room room, Done done) {
   if (!process_.alive()) return;
   Drive::Name& name = drive_.names_[path];
   if (!name.file) drive_.point(name, std::make_shared<Drive::File>());
   auto write = std::make_shared<Write>(
-      Write{path, name, name.file, offset, Buffer::join(bytes), checked(path, std::move(done))});
+      Write{path, name, name.file, offset, Buffer::join(bytes), checked(path, std::move(done)), room});
   process_.world().note(offset + checksum(write->bytes.view()));
   later([this, write] { copy_some(write); });
 }
@@ -118,7 +140,13 @@ void ProcessDisk::copy_some(const WritePtr& write) {
   Random& random = process_.world().random();
   std::string_view part = write->bytes.text().substr(write->written);
   if (random.chance(kShortWriteChance)) part = part.substr(0, random.between(0, part.size()));
-  if (!drive_.write(*write->file, write->offset + write->written, part)) return write->done(DiskResult::full);
+  const auto copy = [&] {
+    return drive_.write(*write->file, write->offset + write->written, part) ? DiskResult::ok : DiskResult::full;
+  };
+  const DiskResult result = write->room == Room::free   ? leave_to(part.size(), copy)
+                            : write->room == Room::kept ? lend_to(part.size(), copy)
+                                                        : leave_more_to(part.size(), copy);
+  if (result != DiskResult::ok) return write->done(result);
   write->written += part.size();
   later([this, write] { write->written < write->bytes.size() ? copy_some(write) : sync(*write); });
 }
@@ -143,7 +171,10 @@ void ProcessDisk::replace(const std::string& path, Buffers bytes, Done done) {
   const Buffer content = Buffer::join(bytes);
   process_.world().note(checksum(content.view()));
   later([this, &name, removals = name.removals, content, done = checked(path, std::move(done))] {
-    if (content.size() > drive_.free_bytes()) return done(DiskResult::full);
+    const auto fit = [&] { return content.size() <= drive_.free_bytes() ? DiskResult::ok : DiskResult::full; };
+    const bool is_small = content.size() <= kSmallFileBytes;
+    if ((is_small ? lend_to_small_file(fit) : leave_to(content.size(), fit)) != DiskResult::ok)
+      return done(DiskResult::full);
     if (drive_.sync_fails()) return done(DiskResult::failed);
     const auto file = std::make_shared<Drive::File>();
     file->durable = file->visible = content.text();

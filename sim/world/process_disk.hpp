@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "core/kept_room.hpp"
 #include "core/loop.hpp"
 #include "world/drive.hpp"
 
@@ -11,7 +12,7 @@ namespace tidelock::sim {
 
 class Process;
 
-class ProcessDisk final : public Disk {
+class ProcessDisk final : public Disk, private KeptRoom {
  public:
   explicit ProcessDisk(Process& process);
 
@@ -24,6 +25,9 @@ class ProcessDisk final : public Disk {
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void write_uncached(const std::string& path, std::uint64_t offset, Buffers bytes, std::size_t slack,
                       Done done) override;
+  void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void write_leaving_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void keep_room(const RoomRequests& requests) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void link(const std::string& existing, const std::string& path, Done done) override;
   void remove(const std::string& path) override;
@@ -32,6 +36,7 @@ class ProcessDisk final : public Disk {
   Duration longest_wait() override;
 
  private:
+  enum class Room : std::uint8_t { free, kept, plentiful };  // What a write may take.
   struct Write {
     std::string path;
     Drive::Name& name;
@@ -39,6 +44,7 @@ class ProcessDisk final : public Disk {
     std::uint64_t offset;
     Buffer bytes;
     Done done;
+    Room room;
     std::size_t written = 0;
   };
   using WritePtr = std::shared_ptr<Write>;
@@ -47,6 +53,10 @@ class ProcessDisk final : public Disk {
   std::function<void(Result)> timed(std::function<void(Result)> done);
   void later(Task step, Drive::Hang stopped_by = Drive::Hang::writes);
   Done checked(const std::string& path, Done done);
+  std::uint64_t capacity_bytes() const override { return std::min(drive_.size_bytes_, drive_.capacity_bytes_); }
+  Allocation allocate(std::uint64_t /*offset*/, std::uint64_t /*bytes*/) override { return Allocation::done; }
+  bool truncate(std::uint64_t /*bytes*/) override { return true; }
+  void start(const std::string& path, std::uint64_t offset, const Buffers& bytes, Room room, Done done);
   void copy_some(const WritePtr& write);
   void sync(const Write& write);
 
@@ -54,6 +64,7 @@ class ProcessDisk final : public Disk {
   Drive& drive_;
   std::list<Time> under_way_;       // Since when, oldest first.
   std::list<std::string> writing_;  // Paths.
+  std::shared_ptr<std::function<std::uint64_t()>> kept_bytes_;
 };
 
 }  // namespace tidelock::sim

@@ -14,7 +14,6 @@ constexpr std::size_t kWriters = 16;
 constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
-constexpr std::size_t kSmallFileBytes = 256 * kKiB;
 constexpr Duration kFreeBytesLifetime = 100ms;
 constexpr Duration kGrantPause = 250ms;
 constexpr Duration kFolderRetry = 20ms;
@@ -253,7 +252,7 @@ void FileDisk::start_next(const std::string& path) {
         const auto claim = [&](std::uint64_t bytes) { folder_.allocate(path, extents.front().offset, bytes); };
         if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write, claim);
         if (kind == Kind::write_in_kept_room) return reserve_.lend_to(size, write, claim);
-        const bool is_small = kind == Kind::replace && size <= kSmallFileBytes;
+        const bool is_small = kind == Kind::replace && size <= Reserve::kSmallFileBytes;
         return is_small ? reserve_.lend_to_small_file(write) : reserve_.leave_to(size, write);
       },
       [this, path](DiskResult result) { finish(path, result); });
@@ -264,7 +263,7 @@ void FileDisk::start_next(const std::string& path) {
 bool FileDisk::has_room(Kind kind, std::uint64_t size) {
   if (spare_bytes_ == 0 || kind == Kind::write_in_kept_room || kind == Kind::write_leaving_room) return true;
   const std::uint64_t free = folder_.free_bytes();
-  return free >= size + spare_bytes_ || (kind == Kind::replace && size <= kSmallFileBytes);
+  return free >= size + spare_bytes_ || (kind == Kind::replace && size <= Reserve::kSmallFileBytes);
 }
 
 void FileDisk::start_removal(const std::string& path) {

@@ -4,157 +4,19 @@
 #include <unistd.h>
 
 namespace tidelock {
-namespace {
 
-constexpr std::uint64_t kSmallFilesBytes = 2 * kMiB;
-constexpr std::uint64_t kLeastParts = 64;  // Of a tiny disk, which several agents may share, small files get one.
-constexpr std::uint64_t kTimesLeft = 4;
-constexpr std::uint64_t kGrowthBytes = 2 * kMiB;
-constexpr std::uint64_t kStepBytes = 64 * kKiB;
-
-// Of the room that is to be had. Many agents may take that much at once, and together overshoot by little.
-std::uint64_t step_within(std::uint64_t bytes) { return std::min(bytes, std::max(kStepBytes, bytes / kLeastParts)); }
-
-std::uint64_t beyond(std::uint64_t bytes, std::uint64_t mark) { return bytes - std::min(bytes, mark); }
-
-}  // namespace
-
-void Reserve::grant(const RoomRequests& requests) {
+std::uint64_t Reserve::capacity_bytes() const {
   std::error_code unknown;
-  const std::uint64_t capacity = std::filesystem::space(folder_.path(), unknown).capacity;
-  for_small_files_ = std::min(kSmallFilesBytes, capacity / kLeastParts);
-  std::uint64_t kept = 0;
-  std::erase_if(granted_, [&](const auto& each) { return !requests.contains(each.first); });
-  for (const auto& [run, request] : requests) {
-    granted_[run] = std::min(granted_[run], request.bytes);
-    kept += granted_[run];
-  }
-  wanted_ = for_small_files_ + kept;
-  if (const std::lock_guard lock(filling_); margin_ > margin_after(kept)) margin_ = margin_after(kept);
-  if (const std::shared_lock lock(lending_); !fill()) return;
-  for (const auto& [run, request] : requests) {
-    const std::uint64_t more = request.bytes - granted_[run];
-    const std::uint64_t margin = std::min(lacking_margin(more), request.leaving_bytes);
-    if (grow(more, margin, request.leaving_bytes - margin)) granted_[run] = request.bytes;
-  }
-  grow(0, lacking_margin(0), margin_after(kSmallFilesBytes) + for_small_files_);
+  return std::filesystem::space(folder_.path(), unknown).capacity;
 }
 
-// In steps, so that no write waits long, and agents that share the disk see each other before it is full. An agent that
-// is restarted on a full disk finds a little less than it held, because of small files, and must get that back.
-bool Reserve::grow(std::uint64_t bytes, std::uint64_t margin_bytes, std::uint64_t leaving_bytes) {
-  bytes += margin_bytes;
-  for (std::uint64_t taken = 0; taken < bytes; taken += kGrowthBytes) {
-    const std::shared_lock lock(lending_);
-    const bool fits = free_bytes_() + for_small_files_ / 2 >= leaving_bytes + bytes - taken;
-    wanted_ = fits ? wanted_ + std::min(kGrowthBytes, bytes - taken) : wanted_ - taken;
-    fill();
-    if (!fits) return false;
-  }
-  const std::lock_guard lock(filling_);
-  margin_ += margin_bytes;
-  wanted_ -= margin_bytes;
-  return true;
-}
-
-DiskResult Reserve::leave_to(std::uint64_t bytes, const Write& write) {
-  const std::shared_lock lock(lending_);
-  return fill() ? write() : write_in_margin(bytes, write);
-}
-
-DiskResult Reserve::leave_more_to(std::uint64_t bytes, const Write& write, const Claim& claim) {
-  const std::shared_lock lock(lending_);
-  return fill() ? keep_margin(bytes, write, claim) : DiskResult::full;
-}
-
-// The room goes from the one file to the other in steps, or another agent could see it free and take it.
-DiskResult Reserve::lend_to(std::uint64_t bytes, const Write& write, const Claim& claim) {
-  if (const DiskResult result = keep_margin(bytes, write, claim); result != DiskResult::full) return result;
-  const std::unique_lock lock(lending_);
-  if (held_ < bytes) return bytes <= kSmallFilesBytes ? write_in_small_files_room(write) : DiskResult::full;
-  for (std::uint64_t moved = 0; moved < bytes;) {
-    const std::uint64_t step = std::min(kStepBytes, bytes - moved);
-    shrink_by(step);
-    moved += step;
-    if (claim) claim(moved);
-  }
-  const DiskResult result = write();
-  return result == DiskResult::full ? write_in_small_files_room(write) : result;  // The file system needs some too.
-}
-
-DiskResult Reserve::lend_to_small_file(const Write& write) {
-  if (const DiskResult result = write(); result != DiskResult::full) return result;
-  const std::unique_lock lock(lending_);
-  return write_in_small_files_room(write);
-}
-
-std::uint64_t Reserve::margin_after(std::uint64_t bytes) const {
-  return kTimesLeft * std::min(bytes, for_small_files_.load());
-}
-
-// Once so much more has been granted.
-std::uint64_t Reserve::lacking_margin(std::uint64_t more_bytes) const {
-  return beyond(margin_after(wanted_ - for_small_files_ + more_bytes), margin_);
-}
-
-DiskResult Reserve::keep_margin(std::uint64_t bytes, const Write& write, const Claim& claim) const {
-  const std::uint64_t margin = margin_after(bytes);
-  for (std::uint64_t claimed = 0; claimed < bytes;) {
-    const std::uint64_t room = beyond(free_bytes_(), margin);
-    if (room < bytes - claimed) return DiskResult::full;
-    claimed += claim ? step_within(room) : bytes;
-    if (claimed < bytes) claim(claimed);
-  }
-  return write();
-}
-
-DiskResult Reserve::write_in_margin(std::uint64_t bytes, const Write& write) {
-  std::unique_lock lock(filling_);
-  if (std::min(margin_.load(), free_bytes_()) < entering_margin_ + bytes) return DiskResult::full;
-  entering_margin_ += bytes;
-  lock.unlock();
-  const DiskResult result = write();
-  lock.lock();
-  entering_margin_ -= bytes;
-  if (result == DiskResult::ok) margin_ = beyond(margin_, bytes);
-  return result;
-}
-
-// What the write leaves of that room is taken back at once, so that none of it goes to the logs.
-DiskResult Reserve::write_in_small_files_room(const Write& write) {
-  const std::uint64_t size = held_;
-  shrink_by(kSmallFilesBytes);
-  const DiskResult result = write();
-  take_up_to(size, 0);
-  return result;
-}
-
-// False if there is no room for all of it.
-bool Reserve::fill() {
-  if (held_ == wanted_ + margin_) return true;
-  const std::lock_guard lock(filling_);
-  const std::uint64_t size = wanted_ + margin_;
-  if (held_ > size) shrink_by(held_ - size);
-  return take_up_to(size, margin_);
-}
-
-bool Reserve::take_up_to(std::uint64_t size, std::uint64_t leaving_bytes) {
+Reserve::Allocation Reserve::allocate(std::uint64_t offset, std::uint64_t bytes) {
   if (!file_) file_ = Fd(open(folder_.path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-  while (held_ < size) {
-    const std::uint64_t room = beyond(free_bytes_(), leaving_bytes);
-    const std::uint64_t step = std::min(size - held_, step_within(room));
-    const bool fits = held_ + room >= size;
-    if (!file_ || step == 0) return fits;
-    if (fallocate(file_.get(), 0, static_cast<off_t>(held_), static_cast<off_t>(step)) < 0)
-      return errno != ENOSPC && errno != EDQUOT && fits;
-    held_ += step;
-  }
-  return true;
+  if (!file_) return Allocation::unsupported;
+  if (fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes)) == 0) return Allocation::done;
+  return errno == ENOSPC || errno == EDQUOT ? Allocation::no_room : Allocation::unsupported;
 }
 
-void Reserve::shrink_by(std::uint64_t bytes) {
-  const std::uint64_t size = beyond(held_, bytes);
-  if (file_ && ftruncate(file_.get(), static_cast<off_t>(size)) == 0) held_ = size;
-}
+bool Reserve::truncate(std::uint64_t bytes) { return file_ && ftruncate(file_.get(), static_cast<off_t>(bytes)) == 0; }
 
 }  // namespace tidelock

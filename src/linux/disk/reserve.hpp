@@ -1,61 +1,21 @@
-// Room that is set aside on a disk, in a file with no name, so that neither the logs nor another program can take it.
-//
-// A checkpoint may never be completed, for lack of room on some other machine. So neither it nor the refill of what it
-// has borrowed takes the disk's last few MiB, which are the logs' margin. That holds among agents that share a disk,
-// with no lock between them: room moves in small steps, each after a fresh look, and no look is remembered.
-// See journal/recovery/room-is-reserved.md.
+// Holds a disk's kept room in a file with no name, which goes with the process.
 #pragma once
 
-#include <atomic>
-#include <shared_mutex>
-
+#include "core/kept_room.hpp"
 #include "linux/disk/folder.hpp"
 
 namespace tidelock {
 
-// Any thread may call it. On a file system that cannot set room aside, it keeps only this agent's writes out.
-class Reserve {
+class Reserve final : public KeptRoom {
  public:
-  using Write = std::function<DiskResult()>;
-  using Claim = std::function<void(std::uint64_t)>;  // Allocates so many of a write's first bytes, if it can.
-  using FreeBytes = std::function<std::uint64_t()>;
-
-  Reserve(const Folder& folder, FreeBytes free_bytes) : folder_(folder), free_bytes_(std::move(free_bytes)) {}
-
-  std::uint64_t held_bytes() const { return held_; }
-  // Gives back what is no longer asked for, and takes what it can of the rest. One call at a time.
-  void grant(const RoomRequests& requests);
-  // For this write, of so many bytes, the disk is full unless the reserve is whole or some of the margin is left.
-  DiskResult leave_to(std::uint64_t bytes, const Write& write);
-  // And for this one unless it leaves both.
-  DiskResult leave_more_to(std::uint64_t bytes, const Write& write, const Claim& claim = {});
-  // This one takes room from the reserve, rather than fail or take the margin.
-  DiskResult lend_to(std::uint64_t bytes, const Write& write, const Claim& claim = {});
-  // And this one takes any room that there is.
-  DiskResult lend_to_small_file(const Write& write);
+  Reserve(const Folder& folder, FreeBytes free_bytes) : KeptRoom(std::move(free_bytes)), folder_(folder) {}
 
  private:
-  bool grow(std::uint64_t bytes, std::uint64_t margin_bytes, std::uint64_t leaving_bytes);
-  std::uint64_t margin_after(std::uint64_t bytes) const;
-  std::uint64_t lacking_margin(std::uint64_t more_bytes) const;
-  DiskResult keep_margin(std::uint64_t bytes, const Write& write, const Claim& claim) const;
-  DiskResult write_in_margin(std::uint64_t bytes, const Write& write);
-  DiskResult write_in_small_files_room(const Write& write);
-  bool fill();
-  bool take_up_to(std::uint64_t size, std::uint64_t leaving_bytes);
-  void shrink_by(std::uint64_t bytes);
+  std::uint64_t capacity_bytes() const override;
+  Allocation allocate(std::uint64_t offset, std::uint64_t bytes) override;
+  bool truncate(std::uint64_t bytes) override;
 
   const Folder& folder_;
-  FreeBytes free_bytes_;
-  std::map<RunId, std::uint64_t> granted_;
-  std::atomic<std::uint64_t> for_small_files_ = 0;
-  std::atomic<std::uint64_t> wanted_ = 0;  // The sum of those.
-  // What a refill leaves free, and the logs may write meanwhile. As much is held besides, so that costs no checkpoint.
-  std::atomic<std::uint64_t> margin_ = 0;
-  std::uint64_t entering_margin_ = 0;  // Of the writes that are under way.
-  std::atomic<std::uint64_t> held_ = 0;
-  std::shared_mutex lending_;
-  std::mutex filling_;
   Fd file_;
 };
 

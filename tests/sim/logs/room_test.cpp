@@ -1,0 +1,159 @@
+// A recording that fits its disks never stands, whoever else wants their room.
+#include "client/guest_planner.hpp"
+#include "cluster/sim_source.hpp"
+#include "node/audit.hpp"
+#include "support/small_run.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+struct SmallDisks : SmallRun {
+  static constexpr std::size_t kFrame = 16 * kKiB;
+  static constexpr Round kPerMiB = kMiB / kFrame;
+
+  void add(std::string_view racks, std::uint64_t mib) {
+    cluster.workload().run_source = [](const SourceJob&, SimSource& source) {
+      source.print([] { return Buffer(std::string(kFrame, 'x')); });
+    };
+    for (const char rack : racks) {
+      cluster.add_machines(1, {.cores = 4, .log_tuning = {.file_bytes = kMiB, .write_bytes = kMiB}, .rack = {rack}});
+      drive(cluster.machines().size() - 1).set_size(mib * kMiB);
+      world.run_for(100ms);
+    }
+  }
+  Drive& drive(std::size_t machine) { return cluster.machines()[machine].computer().drive(); }
+  Graph graph(std::size_t pages = 1) {
+    return parse_graph(fmt::format(R"(
+defaults = {{ frame = {} }}
+node = [{{ name = "dish", stage = "input", source = "{{from}}" }},
+        {{ name = "sum", stage = "mix", params = {{ seed = 2, pages = {} }} }}]
+link = [{{ from = "dish", to = "sum" }}]
+output = [{{ name = "out", from = "sum", frame = 256 }}])",
+                                   kFrame, pages),
+                       "g.toml", cluster.workload().catalog);
+  }
+  RunId submit(const std::string& name, RunOptions options, std::size_t pages = 1) {
+    options.machines = cluster.machines().size();
+    return cluster.submit(graph(pages), options, 60s, name).value().run;
+  }
+  RunId record(const std::string& name, RunOptions options, std::size_t pages = 1) {
+    options.sources = graph().sources;
+    return submit(name, options, pages);
+  }
+  // As fast as it is taken.
+  void send(const std::string& name, Round rounds) {
+    chosen = {name};
+    const auto [process, view] = client();
+    auto& feeder = process.emplace<FeedClient>(view, kFeed, 0, rounds * kFrame);
+    feeder.on_acked = [](const Acked&) {};
+    for (Round round = 0; round < rounds; ++round) feeder.push(Buffer(std::string(kFrame, 'x')));
+  }
+  Status status_of(RunId run) { return cluster.ask({.run = run}, 10s).value(); }
+  testing::AssertionResult ends(RunId run) {
+    for (int second = 0; second < 90 && status_of(run).state != RunState::done; ++second) world.run_for(1s);
+    if (status_of(run).state == RunState::done) return testing::AssertionSuccess();
+    return testing::AssertionFailure() << to_text(status_of(run));
+  }
+  void switch_off(std::initializer_list<std::size_t> machines) {
+    for (const std::size_t machine : machines) cluster.machines()[machine].computer().cut_power();
+  }
+  std::uint64_t most_bytes_of(RunId run) {
+    std::uint64_t most = 0;
+    for (std::size_t machine = 0; machine < cluster.machines().size(); ++machine) {
+      std::uint64_t bytes = 0;
+      for (const std::string& path : drive(machine).paths(run_folder(run)))
+        bytes += drive(machine).visible(path)->size();
+      most = std::max(most, bytes);
+    }
+    return most;
+  }
+};
+
+// Bug: 1211
+TEST_F(SmallDisks, AGuestsRecordsLeaveTheRecordingItsRoom) {
+  add("abc", 24);
+  const RunId sky = record("sky", {.rounds = 10 * kPerMiB, .clock = {.rate = 32}});
+  RunOptions guest{.clock = {.rate = 32}, .stride = 8};
+  world.run_for(1s);
+  guest.guest = plan_guest(graph(256), cluster.plan(), graph());
+  submit("guest", guest, 256);
+  EXPECT_TRUE(ends(sky));
+}
+
+// Bug: 1213
+TEST_F(SmallDisks, TheRepairOfAnOldRunWaitsForRoomThatTheRecordingDoesNotNeed) {
+  add("aabbcc", 24);
+  const RunId old = record("old", {.rounds = 12 * kPerMiB, .clock = {.rate = 256}});
+  ASSERT_TRUE(ends(old));
+  const RunId live = record("live", {.rounds = 10 * kPerMiB, .clock = {.rate = 32}});
+  world.run_for(2s);
+  switch_off({4, 5});
+  world.run_for(5s);
+  EXPECT_THAT(status_of(old).problems, Contains(HasSubstr("a repair waits for room")));
+  EXPECT_TRUE(ends(live));
+
+  for (std::size_t machine = 0; machine < 4; ++machine) drive(machine).set_size(64 * kMiB);
+  EXPECT_TRUE(world.run_until([&] { return drive(0).used_bytes() > 24 * kMiB || drive(1).used_bytes() > 24 * kMiB; },
+                              world.now() + 120s));
+}
+
+// Bug: 1213
+TEST_F(SmallDisks, ARepairThatNoLongerFitsGivesItsRoomBack) {
+  add("aabbcc", 40);
+  const RunId old = record("old", {.rounds = 24 * kPerMiB, .clock = {.rate = 256}});
+  ASSERT_TRUE(ends(old));
+  switch_off({4, 5});
+  ASSERT_TRUE(world.run_until([&] { return most_bytes_of(old) > 12 * kMiB; }, world.now() + 60s));
+  const RunId live = record("live", {.rounds = 28 * kPerMiB, .clock = {.rate = 128}});
+  EXPECT_TRUE(ends(live));
+  EXPECT_LT(most_bytes_of(old), 9 * kMiB);
+  chosen = {"old"};
+  EXPECT_TRUE(read(kFeed, {0, kForever}) == std::string(24 * kPerMiB * kFrameBytes, 'x'));
+}
+
+// Bug: 1214
+TEST_F(SmallDisks, AFeedThatIsAheadLeavesRoomInASecondRack) {
+  add("aaaaabbcc", 24);
+  const RunId run = submit("sky", {.rounds = 90 * kPerMiB, .clock = {.rate = 128}, .retain = 64});
+  send("sky", 90 * kPerMiB);
+  EXPECT_TRUE(ends(run));
+}
+
+// Bug: 1341
+TEST_F(SmallDisks, AFailedRunLeavesTheRoomThatAnotherNeeds) {
+  add("abc", 24);
+  const RunId sky = record("sky", {.rounds = 16 * kPerMiB, .clock = {.rate = 32}});
+  world.run_for(1s);
+  const RunId other = record("other", {.clock = {.rate = 128}, .retain = 64});
+  cluster.workload().on_turn = [](NodeId, const Assignment& assignment, Round round) {
+    if (assignment.end == kForever && round > 10) throw Nondeterminism("it is broken");
+  };
+  world.run_for(10s);
+  ASSERT_EQ(status_of(other).state, RunState::failed_but_logging);
+  EXPECT_THAT(status_of(other).problems, Contains(HasSubstr("is kept for the runs that record")));
+  EXPECT_TRUE(ends(sky));
+}
+
+// Bug: 1341
+TEST_F(SmallDisks, SoDoesARunWithNoEnd) {
+  add("abc", 24);
+  const RunId sky = record("sky", {.rounds = 12 * kPerMiB, .clock = {.rate = 32}});
+  record("endless", {.clock = {.rate = 256}});
+  EXPECT_TRUE(ends(sky));
+}
+
+TEST_F(SmallDisks, ACheckpointHasRoomThoughAnotherProgramFillsThem) {
+  add("abc", 128);
+  const RunId run = submit("sky", {.rounds = 60 * kPerMiB, .clock = {.rate = 128}, .retain = 64}, 256);
+  send("sky", 60 * kPerMiB);
+  ASSERT_TRUE(world.run_until([&] { return drive(0).used_bytes() > 24 * kMiB; }, world.now() + 60s));
+  for (std::size_t machine = 0; machine < 3; ++machine)
+    drive(machine).set_size(128 * kMiB - drive(machine).free_bytes());
+  EXPECT_TRUE(ends(run));
+}
+
+}  // namespace
+}  // namespace tidelock::sim
