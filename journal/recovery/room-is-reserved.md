@@ -67,8 +67,8 @@ To a guest such a disk now counts as full, if two others have room, until it has
 
 ## What it costs
 
-A disk is full sooner, by up to four times the snapshots of one machine for each run, and by up to 8 MiB. A run whose checkpoint is over a quarter of its disks gets no room, and can still stand.
-A file system without `O_TMPFILE` and `fallocate` keeps only the agent's own writes out. The simulator's disks keep no reserve, so the tests are `tests/unit/linux/reserve_test.cpp` and those of `tests/system/disks`, on small real file systems.
+A disk is full sooner, by up to four times the snapshots of one machine for each run, and by up to 8 MiB. A run whose checkpoint was over a quarter of its disks got no room, until [1215](../bugs/1215-large-state-stands-on-full-disks.md).
+A file system without `O_TMPFILE` and `fallocate` keeps only the agent's own writes out. The tests are `tests/unit/linux/reserve_test.cpp` and those of `tests/system/disks`, on small real file systems.
 
 ## The test that filled its own disks
 

@@ -36,7 +36,7 @@ output = [{{ name = "out", from = "sum", frame = 256 }}])",
                        "g.toml", cluster.workload().catalog);
   }
   RunId submit(const std::string& name, RunOptions options, std::size_t pages = 1) {
-    options.machines = cluster.machines().size();
+    options.machines = std::ranges::count_if(cluster.machines(), &SimMachine::running);
     return cluster.submit(graph(pages), options, 60s, name).value().run;
   }
   RunId record(const std::string& name, RunOptions options, std::size_t pages = 1) {
@@ -47,9 +47,11 @@ output = [{{ name = "out", from = "sum", frame = 256 }}])",
   void send(const std::string& name, Round rounds) {
     chosen = {name};
     const auto [process, view] = client();
-    auto& feeder = process.emplace<FeedClient>(view, kFeed, 0, rounds * kFrame);
+    auto& feeder = process.emplace<FeedClient>(view, kFeed, 0, kMiB);
     feeder.on_acked = [](const Acked&) {};
-    for (Round round = 0; round < rounds; ++round) feeder.push(Buffer(std::string(kFrame, 'x')));
+    process.emplace<Ticker>(process.loop(), 10ms, [&feeder, rounds]() mutable {
+      for (; rounds > 0 && feeder.room() > 0; --rounds) feeder.push(Buffer(std::string(kFrame, 'x')));
+    });
   }
   Status status_of(RunId run) { return cluster.ask({.run = run}, 10s).value(); }
   testing::AssertionResult ends(RunId run) {
@@ -102,12 +104,13 @@ TEST_F(SmallDisks, TheRepairOfAnOldRunWaitsForRoomThatTheRecordingDoesNotNeed) {
 
 // Bug: 1213
 TEST_F(SmallDisks, ARepairThatNoLongerFitsGivesItsRoomBack) {
-  add("aabbcc", 40);
+  add("aabbcc", 64);
   const RunId old = record("old", {.rounds = 24 * kPerMiB, .clock = {.rate = 256}});
   ASSERT_TRUE(ends(old));
+  const RunId live = record("live", {.rounds = 16 * kPerMiB, .clock = {.rate = 32}});
   switch_off({4, 5});
-  ASSERT_TRUE(world.run_until([&] { return most_bytes_of(old) > 12 * kMiB; }, world.now() + 60s));
-  const RunId live = record("live", {.rounds = 28 * kPerMiB, .clock = {.rate = 128}});
+  ASSERT_TRUE(world.run_until([&] { return most_bytes_of(old) > 16 * kMiB; }, world.now() + 20s));
+  for (std::size_t machine = 0; machine < 4; ++machine) drive(machine).set_size(30 * kMiB);
   EXPECT_TRUE(ends(live));
   EXPECT_LT(most_bytes_of(old), 9 * kMiB);
   chosen = {"old"};
@@ -153,6 +156,18 @@ TEST_F(SmallDisks, ACheckpointHasRoomThoughAnotherProgramFillsThem) {
   for (std::size_t machine = 0; machine < 3; ++machine)
     drive(machine).set_size(128 * kMiB - drive(machine).free_bytes());
   EXPECT_TRUE(ends(run));
+}
+
+// Bug: 1215
+TEST_F(SmallDisks, RoomIsKeptForALargeStateIfTheRetentionNeedsLittle) {
+  add("abc", 600);
+  const RunId run = submit("sky", {.retain = 64});
+  world.run_for(1s);
+  CheckpointRoom room({});
+  room.follow(cluster.map().runs.at(run), graph(40'000), 0, 600 * kMiB);
+  const RoomRequest request = room.request(0);
+  EXPECT_GT(request.bytes, 300 * kMiB);
+  EXPECT_LT(request.bytes + request.leaving_bytes, 600 * kMiB);
 }
 
 }  // namespace
