@@ -10,6 +10,6 @@
 
 **Cost.** Such a stage pauses while its state is copied. Every other with a large state lists its descriptors and mappings at each cut.
 
-**Test.** `tests/system/failover/large_state_test.py`.
+**Test.** `tests/system/failover/state_anywhere_test.py`.
 
 **Found by** the review that listed the known bugs at 5a247431.

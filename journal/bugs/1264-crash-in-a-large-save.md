@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `tests/system/failover/large_state_test.py`.
+**Test.** `tests/system/failover/state_anywhere_test.py`.
 
 **Found by** the review that listed the known bugs at 5a247431.

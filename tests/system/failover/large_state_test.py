@@ -1,58 +1,37 @@
-"""A snapshot is the state at its round, however large that is and wherever the stage keeps it."""
-# Bug: 1231
+"""A state so large that a copy of its process saves it, and that it crosses the network in many chunks."""
 import os
 import signal
 import unittest
 
-from support.cli import Case, build_plugin, named, tidelock
+from support.cli import CHAIN, Case, named, tidelock
 
-GRAPH = """
-name = "large"
-rate = 1000
-plugins = ["{plugin}"]
-defaults = {{ frame = 64 }}
-node = [{{ name = "counter", stage = "large_state", params = {{ place = "{place}" }} }}]
-output = [{{ name = "out", from = "counter" }}]
-"""
+PAGES = 12_000
 
 
 class LargeState(Case):
-    @classmethod
-    def setUpClass(cls):
-        super().setUpClass()
-        cls.plugin = build_plugin(cls.shared / "large.so", "-O2", source="large_state_stage.cpp")
+    def test_it_is_restored_after_its_process_and_its_machine_die_and_old_checkpoints_go(self):
+        graph = self.graph(CHAIN.replace("seed = 1", f"seed = 1, pages = {PAGES}"))
+        run = self.start(graph, "--synthetic", 1, "--rate", 10_000)
 
-    def kept_in(self, place):
-        return self.graph(GRAPH.format(plugin=self.plugin, place=place))
+        def next_checkpoint():
+            """One that holds a page that has changed since now."""
+            now = run.wait_until(lambda status: True)["outputs"][0]["saved"]
+            return run.wait_until(lambda status: status["checkpoint"] > now)
 
-    def assert_restored_whole(self, place):
-        graph = self.kept_in(place)
-        run = self.start(graph)
-        status = run.wait_until(lambda status: status["checkpoint"] > 0)
-        os.kill(named(status["nodes"], "counter")["pid"], signal.SIGKILL)
-        saved = run.wait_for_round(status["outputs"][0]["saved"] + 1000)["outputs"][0]["saved"]
-        self.assertTrue(tidelock("read", "--dir", run.dir, "out", "--to", saved) ==
-                        tidelock("reference", graph, "--output", "out", "--rounds", saved))
+        os.kill(named(next_checkpoint()["nodes"], "sum")["pid"], signal.SIGKILL)
+        next_checkpoint()
+        run.kill_machine_of("sum")
+        for _ in range(4):
+            status = next_checkpoint()
+        self.assertGreaterEqual(named(status["nodes"], "sum")["restarts"], 2)
 
-    def test_in_shared_memory(self):
-        self.assert_restored_whole("shared")
-
-    def test_in_memory_that_a_fork_wipes(self):
-        self.assert_restored_whole("wiped")
-
-    def test_in_memory_that_a_fork_leaves_out(self):
-        self.assert_restored_whole("left out")
-
-    def test_behind_a_descriptor(self):
-        self.assert_restored_whole("descriptor")
-
-    def test_a_stage_gets_the_exit_code_of_its_own_child(self):
-        self.assert_restored_whole("child")
-
-    def test_a_crash_in_every_save_fails_the_run(self):
-        code, said = self.start(self.kept_in("nowhere")).finish()
-        self.assertEqual(code, 1, said)
-        self.assertRegex(said, "node counter crashed 3 times")
+        rounds = status["checkpoint"] + PAGES  # Every page has been used again.
+        self.assertTrue(tidelock("read", "--dir", run.dir, "out", "--follow", "--to", rounds) ==
+                        tidelock("reference", graph, "--output", "out", "--rounds", rounds, "--synthetic", 1))
+        tidelock("stop", "--dir", run.dir)
+        for machine in status["machines"]:
+            files = (run.dir / machine["name"]).glob("runs/*/checkpoints/*")
+            self.assertLess(sum(file.stat().st_size for file in files), 4 * PAGES * 4096)
 
 
 if __name__ == "__main__":
