@@ -2,7 +2,7 @@
 
 **Found by** a tester of the correlator.
 
-**How it showed.** Of a maser's line of 1 kHz in a channel of 320 kHz, about 40% was flagged. That was its bright part, so the rest had two thirds of its flux.
+**How it showed.** Of a maser's line of 1 kHz in a channel of 320 kHz, 61% was flagged. That was its bright part, so the rest had 55% of its flux.
 
 **Cause.** 256 such spectra hold less than one independent value of the line. For so long it is a carrier, to any test.
 
