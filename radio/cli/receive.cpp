@@ -157,9 +157,9 @@ int receive(const Options& options) {
   std::optional<Ticker> teller;
   const bool reads_capture = !options.packets.pcap.empty();
   // While a capture is behind the log's end, this is all that shows that its antenna is not silent.
-  Round told = 0;
+  std::int64_t told = 0;
   const auto tell_place = [&] {
-    const Round round = std::max<radio::Position>(0, intake.reached()) / frame_bytes;
+    const std::int64_t round = intake.reached() / static_cast<radio::Position>(frame_bytes);
     if (reads_capture && teller && std::exchange(told, round) != round)
       tell_agent(fmt::format("{}{}", kSourceIsAt, round));
   };

@@ -18,15 +18,15 @@ int print_frames(const Options& options) {
   const Graph graph = options.frames.load();
   radio::VdifOptions stream = options.vdif.resolve(graph, options.frames.from, options.frames.round_bytes(graph));
   // While it passes over what the log has, this is all that shows that its antenna is not silent.
-  Round skipped_to = 0;
-  Round told = 0;
+  std::int64_t skipped_to = 0;
+  std::int64_t told = 0;
   std::chrono::steady_clock::time_point told_at;
   const auto tell = [&] {
     told_at = std::chrono::steady_clock::now();
     if (std::exchange(told, skipped_to) != skipped_to) tell_agent(fmt::format("{}{}", kSourceIsAt, told));
   };
   if (SourceEnvironment::of_this_process() != nullptr) {
-    stream.on_skipped = [&](Round round) {
+    stream.on_skipped = [&](std::int64_t round) {
       skipped_to = round;
       if (std::chrono::steady_clock::now() - told_at > 100ms) tell();
     };

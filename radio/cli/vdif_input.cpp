@@ -44,7 +44,7 @@ VdifPipe::VdifPipe(radio::VdifOptions options) {
       std::this_thread::sleep_for(10ms);
     return is_far_enough();
   };
-  options.on_skipped = [logged = logged_](Round round) { logged->skipped_to = round; };
+  options.on_skipped = [logged = logged_](std::int64_t round) { logged->skipped_to = round; };
   Pipe pipe = make_pipe();
   frames_ = std::move(pipe.reading);
   const auto convert = std::make_shared<std::packaged_task<void()>>([options, end = pipe.writing.release()] {

@@ -19,13 +19,13 @@ class VdifPipe final : public Decoder {
   int fd() const override { return frames_.get(); }
   void finish() override { outcome_.get(); }
   void note_logged(Round end) override { logged_->end = end, ++logged_->answers; }
-  Round skipped_to() const override { return logged_->skipped_to; }
+  std::int64_t skipped_to() const override { return logged_->skipped_to; }
 
  private:
   struct Logged {
     std::atomic<Round> end;
     std::atomic<std::uint64_t> answers;
-    std::atomic<Round> skipped_to;
+    std::atomic<std::int64_t> skipped_to;
   };
 
   std::shared_ptr<Logged> logged_ = std::make_shared<Logged>();

@@ -212,7 +212,7 @@ bool VdifConverter::follows_on(const VdifHeader& header) const {
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position end = position + std::ssize(values);
   if (end <= first_) {
-    if (options_.on_skipped && end > 0) options_.on_skipped(end / options_.round_bytes);
+    if (options_.on_skipped) options_.on_skipped(end / static_cast<Position>(options_.round_bytes));
     return;
   }
   if (rivalry_.contradicts(position, values, next_)) {

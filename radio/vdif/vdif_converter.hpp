@@ -33,7 +33,7 @@ struct VdifOptions {
   std::uint32_t max_gap_s = 60;
   // Unless a live stream has come to where UTC is, or this says that others have logged the feed that far.
   std::function<bool(Position)> is_logged;
-  std::function<void(Round)> on_skipped;  // For each frame before `from`: the round in which it ends.
+  std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
 };
 
 // The start that a stream's first valid frame implies. Throws BadInput if it had to be given.

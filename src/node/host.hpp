@@ -54,8 +54,9 @@ class SourceProcess {
   // Such as "exited with code 2". Nothing until all that it printed has been taken.
   virtual std::optional<std::string> ending() const = 0;
   virtual Warmth warmth() const = 0;
-  virtual Rounds held() const = 0;           // By its own word: the first unbroken rounds that it has for the log.
-  virtual Round is_at() const { return 0; }  // By its own word, if it has just moved on.
+  virtual Rounds held() const = 0;  // By its own word: the first unbroken rounds that it has for the log.
+  // By its own word, if it has just moved on. A recording may begin before round 0.
+  virtual std::optional<std::int64_t> is_at() const { return {}; }
   virtual std::string note() const { return {}; }  // For its successors.
   virtual Time last_spoke_at() const = 0;
   virtual std::string last_message() const = 0;  // On standard error.

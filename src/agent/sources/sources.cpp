@@ -24,11 +24,6 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
   return found;
 }
 
-// How far it has got, if it has just moved on. `feed` holds nothing, and uses those words for this.
-Round fed_up_to(const SourceProcess& process) {
-  return std::max(process.is_at(), process.warmth() == Warmth::unable ? process.held().end : 0);
-}
-
 }  // namespace
 
 void Sources::follow(const Graph& graph) {
@@ -184,7 +179,7 @@ void Sources::start(const Job& job, State& state) {
   state.has_stood_by = !is_head(feed);
   state.has_supplied = false;
   state.frozen_looks = 0;
-  state.fed = 0;
+  state.reached.reset();
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
@@ -205,7 +200,8 @@ void Sources::watch(const Job& job, State& state) {
   const Head* head = logs_.head(feed);
   const Duration age = access_.loop.now() - state.started_at;
   if (age > kLongestPause) state.pause = 0s;
-  if (const Round fed = fed_up_to(*state.process); fed > 0) state.fed = fed;
+  if (const auto round = state.process->is_at()) state.reached = round;
+  if (state.pump && state.pump->has_taken_any()) state.reached = state.pump->next();
   const bool works = is_head(feed) ? head != nullptr && head->committed() > state.first : age > kWarmUp;
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
@@ -256,9 +252,11 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
   if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
-  if (const Round fed = std::exchange(state.fed, 0); fed > 0) state.fell_short_at = fed > state.first ? 0 : fed + 1;
-  if (state.pump && state.pump->has_taken_any())
-    state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
+  // A reader may fail anywhere. Only a second end at the same round, but for a part of one, shows the recording's.
+  if (const auto reached = std::exchange(state.reached, {})) {
+    state.always_ends_there = state.ended_at && std::abs(*state.ended_at - *reached) <= 1;
+    state.ended_at = reached;
+  }
   state.pump.reset();
   state.process.reset();
   state.failure = std::move(failure);
@@ -306,10 +304,8 @@ std::vector<SourceReport> Sources::report() const {
       report.is_overdue = state.outdated_at && is_head(feed) && now - *state.outdated_at >= kLongestLinger;
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
-      const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
-      const bool is_printing = state.prints && state.pump && state.process->is_at() == 0;
-      const Round reached = is_printing ? state.pump->next() : fed_up_to(*state.process);
-      report.is_catching_up = moves_on && reached >= state.fell_short_at;
+      const bool moves_on = state.process->is_at() || (state.pump && state.pump->is_catching_up());
+      report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at);
       if (report.warmth != Warmth::unable) report.held = state.process->held();
       if (is_head(feed)) report.note = state.process->note();
       report.follows_a_receiver = state.follows_a_receiver && now - state.started_at < kWarmUp;

@@ -38,9 +38,10 @@ class Sources {
     bool has_supplied = false;
     bool prints = false;  // So it cannot stand by, whatever it says.
     Round first = 0;
-    bool follows_a_receiver = false;  // See SourceReport.
-    Round fed = 0;                    // The last that it has said of how far it has got.
-    Round fell_short_at = 0;          // Just beyond what the last one printed, if it added nothing to the log.
+    bool follows_a_receiver = false;       // See SourceReport.
+    std::optional<std::int64_t> reached;   // The last that is known of how far it has got.
+    std::optional<std::int64_t> ended_at;  // Of the last one that got anywhere.
+    bool always_ends_there = false;
     Time started_at{};
     Time heard_at{};         // When it last did not say that it lacks packets.
     Time warm_at = -kNever;  // When it last said that it has them.

@@ -19,8 +19,8 @@ class Decoder {
   virtual int fd() const = 0;
   // Call it once the frames have ended. Throws whatever ended them early.
   virtual void finish() = 0;
-  virtual void note_logged(Round end) = 0;  // By anybody.
-  virtual Round skipped_to() const = 0;     // How far it has got among the rounds before the first that is wanted.
+  virtual void note_logged(Round end) = 0;      // By anybody.
+  virtual std::int64_t skipped_to() const = 0;  // How far it has got among the rounds before the first that is wanted.
 };
 
 struct FeedFormat {

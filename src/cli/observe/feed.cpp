@@ -239,11 +239,12 @@ int feed(const Options& options) {
   const auto finished = [&] { return input.ended() && client.settled(); };
   bool was_unproven = false;
   // While it is behind the log's end, this is all that shows that its antenna is not silent.
-  Round told = 0;
+  std::int64_t told = 0;
   const auto tell_agent = [&] {
-    const Round reached = client.reached() > options.from ? client.reached() : decoder ? decoder->skipped_to() : 0;
-    if (is_source && std::exchange(told, reached) < reached)
-      tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, options.from, told));
+    const std::int64_t skipped_to = decoder ? decoder->skipped_to() : 0;
+    const auto reached = client.reached() > options.from ? static_cast<std::int64_t>(client.reached()) : skipped_to;
+    if (is_source && std::exchange(told, reached) != reached)
+      tidelock::tell_agent(fmt::format("{}{}", kSourceIsAt, told));
   };
   const Ticker teller(session.loop(), 200ms, tell_agent);
   while (!session.run_until(finished, 500ms)) {

@@ -158,7 +158,9 @@ void ChildSource::take_line(std::string line) {
 
 Rounds ChildSource::held() const { return loop_.now() - held_at_ < kWordLifetime ? held_ : Rounds{}; }
 
-Round ChildSource::is_at() const { return loop_.now() - moved_at_ < kWordLifetime ? at_ : 0; }
+std::optional<std::int64_t> ChildSource::is_at() const {
+  return loop_.now() - moved_at_ < kWordLifetime ? std::optional(at_) : std::nullopt;
+}
 
 std::optional<std::string> ChildSource::ending() const {
   if (!status_ || bytes_waiting(output_) > 0) return std::nullopt;

@@ -23,7 +23,7 @@ class ChildSource final : public SourceProcess {
   std::optional<std::string> ending() const override;
   Warmth warmth() const override { return warmth_; }
   Rounds held() const override;
-  Round is_at() const override;
+  std::optional<std::int64_t> is_at() const override;
   std::string note() const override { return note_; }
   Time last_spoke_at() const override { return spoke_at_; }
   std::string last_message() const override { return last_line_; }
@@ -47,7 +47,7 @@ class ChildSource final : public SourceProcess {
   Warmth warmth_ = Warmth::unsaid;
   Rounds held_;
   Time held_at_ = -kNever;
-  Round at_ = 0;
+  std::int64_t at_ = 0;
   Time moved_at_ = -kNever;
   std::string note_;
   Time spoke_at_ = -kNever;

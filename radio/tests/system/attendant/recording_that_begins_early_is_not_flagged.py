@@ -4,11 +4,8 @@
 
 Each source is `recording | tidelock feed --vdif --from {from}`, read at four times the graph's rate. One station began
 to record 32 s before the graph's start. While its source passes over that, the attendant flags rounds that it has.
-In the case `lost` all began so early, and the machine of one head is killed. With --control none begins early.
-
-Cause: VdifConverter::hold (radio/vdif/vdif_converter.cpp) tells of what it skips only from round 0 on."""
+In the case `lost` all began so early, and the machine of one head is killed. With --control none begins early."""
 # Bug: 1420
-# Open: always
 # Cases: lost
 import os
 import sys

@@ -4,12 +4,8 @@ silent."
 
 Each source is `recording | tidelock feed --vdif --from {from}`. One's reader fails after 32 s of samples, as when its
 file server restarts, and fails once more before it has got back there. The third time it is sound, but the attendant
-flags rounds that the recording has. With --control it fails only once.
-
-Cause: Sources::note_failure (src/agent/sources/sources.cpp) takes any source that ended behind the log for a recording
-that is too short, however it ended. Up to `fell_short_at`, the next does not count as catching up."""
+flags rounds that the recording has. With --control it fails only once."""
 # Bug: 1425
-# Open: always
 import os
 import signal
 import sys
