@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kMostCapturedInATurn = 4096;
 constexpr Duration kListingTime = 2s;  // For which streams are looked for, once it is clear that none will be taken.
+constexpr double kSecondsThatShowTheRate = 3;
 constexpr double kLeastSafeBufferSeconds = 0.1;
 constexpr Duration kIdlePeriod = 10ms;
 // To be woken for a packet costs several times as much as to read it. So they gather in the kernel for this long, but
@@ -47,7 +48,7 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
       end();  // A gap that is still open is not flagged, since another receiver may have its samples.
     });
   }
-  if (lacks_declaration_ || (file_ && file_->can_be_read_twice() && !receiver.selector().declaration().is_complete())) {
+  if (lacks_declaration_ || (file_ && file_->can_be_read_twice())) {
     survey_.emplace(Survey{receiver.selector().copy(), loop.now()});
   }
   if (!capture_ && !survey_) return listen();
@@ -55,7 +56,7 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
 }
 
 void Intake::Survey::take(const radio::Datagram& datagram) {
-  if (const auto samples = selector.take(datagram, tally)) reached = samples->end();
+  if (const auto samples = selector.take(datagram, tally)) reached = samples->end(), bytes += samples->size;
 }
 
 void Intake::survey() {
@@ -69,6 +70,8 @@ void Intake::survey() {
   } catch (const BadInput&) {
     is_over = true;  // The receiver comes to the same place, and has taken what is before it by then.
   }
+  is_over |= survey_->selector.declaration().is_complete() &&
+             static_cast<double>(survey_->bytes) > kSecondsThatShowTheRate * receiver_->bytes_per_s();
   const bool will_refuse = lacks_declaration_ || survey_->selector.has_heard_several();
   if (!is_over && !(will_refuse && loop_->now() - survey_->began > kListingTime)) return;
   if (lacks_declaration_) {
@@ -78,7 +81,7 @@ void Intake::survey() {
                                                : "only packets that are left out because " + survey_->tally.complaint;
     throw BadInput("say whose packets are the feed's, with --station or --sender; heard " + heard);
   }
-  radio::insist_on_one_stream(survey_->selector);
+  radio::insist_on_one_stream(survey_->selector, capture_->has_ended());
   survey_.reset();
   capture_.emplace(*file_);
 }

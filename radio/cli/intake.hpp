@@ -41,6 +41,7 @@ class Intake {
     Time began{};
     radio::Tally tally;
     radio::Position reached = 0;
+    radio::Position bytes = 0;
   };
 
   void listen();

@@ -68,6 +68,8 @@ class Depacketiser {
   virtual std::optional<Samples> take(const Datagram& datagram, Tally& tally) = 0;
   virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
+  // How the packets so far contradict the sample rate, if they do.
+  virtual std::string misfit(bool /*has_ended*/) const { return {}; }
   void keep_to(std::optional<std::uint64_t> station) { station_ = station; }
 
  protected:

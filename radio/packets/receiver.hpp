@@ -15,8 +15,10 @@ struct ReceiverOptions {
   bool live = true;  // Otherwise the packets can wait, and whoever reads them keeps the backlog short.
 };
 
-// Throws BadInput unless a capture has had just one stream so far.
-inline void insist_on_one_stream(const Selector& selector) {
+// Throws BadInput unless a capture has had just one stream so far, at the rate that it is taken for.
+inline void insist_on_one_stream(const Selector& selector, bool has_ended = false) {
+  if (const std::string misfit = selector.format().misfit(has_ended); !misfit.empty() && !selector.has_heard_several())
+    throw BadInput("the capture does not fit: " + misfit);
   if (!selector.has_heard_several()) return;
   if (selector.has_heard_one_origin()) {
     throw BadInput("the capture has two streams with other samples for the same time, and both are " +

@@ -77,6 +77,13 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   return samples;
 }
 
+std::string VdifDepacketiser::misfit(bool has_ended) const {
+  for (const auto& [origin, stream] : streams_) {
+    if (std::string misfit = stream.rate.misfit(has_ended); !misfit.empty()) return misfit;
+  }
+  return {};
+}
+
 Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values) {
   VdifHeader header = first;
   header.format.header_bytes = 32;

@@ -14,6 +14,7 @@ class VdifDepacketiser final : public Depacketiser {
   std::unique_ptr<Depacketiser> copy() const override { return std::make_unique<VdifDepacketiser>(options_); }
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
   std::string advice() const override { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
+  std::string misfit(bool has_ended) const override;
 
  private:
   struct Stream {
