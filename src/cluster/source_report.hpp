@@ -25,8 +25,8 @@ struct SourceReport {
   std::string note;                 // Of a head's, for its successors.
   bool follows_a_receiver = false;  // Which was ended at the head for a change of its command.
   bool has_run_long = false;        // So it is listening by now, even if it says nothing.
-  bool is_overdue = false;          // A head's that is outdated, and has waited as long as it may.
-  bool has_supplied = false;        // This process has, at some time, as the head's.
+  bool is_overdue = false;          // A head's that is outdated, and has waited long for a warm standby.
+  bool has_supplied = false;        // This process has, as the head's: if it is that no longer, until the head left.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
             complaint, is_outdated, note, follows_a_receiver, has_run_long, is_overdue, has_supplied)
 };

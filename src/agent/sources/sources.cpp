@@ -13,8 +13,7 @@ constexpr Duration kLongestFreeze = 6s;  // As for a node.
 constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
 constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
 constexpr Duration kLately = 3s;
-constexpr Duration kLongestLinger = 30s;  // For a standby to get warm with the new command.
-constexpr Duration kHandOver = 5s;        // After that, for the head to go to one that says nothing.
+constexpr Duration kLongestLinger = 30s;  // For a new command to say that it is warm, and for an old one that is idle.
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -58,18 +57,20 @@ void Sources::follow(const Graph& graph) {
 }
 
 // If the head's receiver and its standby were started again together, nobody would have the samples between. The
-// coordinator says when each can go. Without its word, the standby goes in time to be warm before the head does.
+// coordinator says when each can go. Without its word the standby goes in time, but the head's only if it gets no
+// samples.
 bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
-  if (!is_logging(plan_.state) || plan_.options.synthetic || !plan_.options.sources.contains(feed) ||
-      !(is_head(feed) || plan_.stands_by(access_.self, feed)) || !plan_.standbys.contains(feed) || !state.process)
+  if (state.is_dismissed || !is_logging(plan_.state) || plan_.options.synthetic ||
+      !plan_.options.sources.contains(feed) || !(is_head(feed) || plan_.stands_by(access_.self, feed)) ||
+      !plan_.standbys.contains(feed) || !state.process)
     return false;
   // A standby that has what the head lacks is about to be the head. One that says nothing may, if it was the head.
   const bool holds_rounds = state.process->warmth() >= Warmth::deaf && !state.process->held().empty();
   const bool is_ahead = !is_head(feed) && (holds_rounds || (is_mute(job, state) && state.has_supplied));
-  const Duration longest = is_head(feed) ? kLongestLinger + kHandOver : is_ahead ? kLongestLinger : kLongestLinger / 2;
-  return (is_ahead || is_receiving(job, state) || is_mute(job, state)) &&
-         access_.loop.now() - *state.outdated_at < longest;
+  const Duration longest = is_head(feed) || is_ahead ? kLongestLinger : kLongestLinger / 2;
+  const Time since = state.leads ? std::max(*state.outdated_at, state.supply.awaited_since) : *state.outdated_at;
+  return (is_ahead || is_receiving(job, state) || is_mute(job, state)) && access_.loop.now() - since < longest;
 }
 
 // Its packets may come in bursts, and it says that it is deaf between them. Or they may have been turned to where
@@ -102,8 +103,7 @@ void Sources::make_way_for_standby(const Job& job, const State& state) {
 
 void Sources::restart_outdated(LogId feed) {
   for (auto& [job, state] : jobs_) {
-    if (state.outdated_at && job.feeds.front() == feed)
-      state.outdated_at = access_.loop.now() - kLongestLinger - kHandOver;
+    if (state.outdated_at && job.feeds.front() == feed) state.is_dismissed = true;
   }
   drop_outdated();
 }
@@ -148,7 +148,7 @@ void Sources::adopt(Jobs receivers) {
 void Sources::look() {
   drop_outdated();
   for (auto& [job, state] : jobs_) {
-    watch_supply(job.feeds.front(), state.supply);
+    watch_supply(job.feeds.front(), state);
     if (state.process) watch(job, state);
     const auto takes_more = [&, attends = job.attends](LogId feed) {
       const Head* head = logs_.head(feed);
@@ -175,7 +175,7 @@ void Sources::start(const Job& job, State& state) {
   const LogId feed = job.feeds.front();
   state.first = logs_.head(feed) != nullptr ? logs_.head(feed)->end() : plan_.logs[feed].tail.first;
   state.token = order.token;
-  state.started_at = state.heard_at = access_.loop.now();
+  state.started_at = state.untried_since = state.heard_at = access_.loop.now();
   state.has_stood_by = !is_head(feed);
   state.has_supplied = false;
   state.frozen_looks = 0;
@@ -237,8 +237,10 @@ void Sources::watch(const Job& job, State& state) {
 }
 
 // Flags are no supply, whoever logs them. During a seal all stays as it was, since that may be the reason for it.
-void Sources::watch_supply(LogId feed, Supply& supply) {
+void Sources::watch_supply(LogId feed, State& state) {
   const Time now = access_.loop.now();
+  Supply& supply = state.supply;
+  if (std::exchange(state.leads, is_head(feed)) != is_head(feed) && state.outdated_at) state.outdated_at = now;
   const Head* head = logs_.head(feed);
   if (!is_head(feed)) supply = {.began_at = now};
   if (head == nullptr) return void(supply.awaited_since = now);
@@ -247,7 +249,12 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
   if (std::exchange(supply.samples, samples) < samples) supply.last_at = supply.awaited_since = now;
   if (head->commit_wait() > kStarvation / 2) supply.awaited_since = now;
   supply.committed = head->committed();
-  supply.is_starved = now - supply.awaited_since > kStarvation;
+  // Only the head can show whether a standby that says nothing works. If it does not, it is tried again later.
+  const bool is_on_trial =
+      state.process && state.process->warmth() == Warmth::unsaid && state.has_stood_by && !state.has_supplied;
+  supply.is_starved = now - supply.awaited_since > (is_on_trial ? kWarmUp : kStarvation);
+  if (is_on_trial && supply.is_starved) state.untried_since = now + kLongestPause;
+  state.led_with_samples = now - supply.last_at < kLongestPause;
 }
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
@@ -294,14 +301,15 @@ std::vector<SourceReport> Sources::report() const {
       if (!state.process) continue;
       report.pid = state.process->pid();
       if (!state.prints) report.warmth = state.process->warmth();
-      const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
+      const bool has_begun = report.warmth != Warmth::unsaid || now - state.untried_since > kWarmUp;
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
       // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.
       if (state.outdated_at && is_head(feed))
         report.is_steady &= state.supply.last_at > *state.outdated_at + kStarvation;
-      report.has_supplied = state.has_supplied;
-      report.has_run_long = now - state.started_at > kLongestPause;
-      report.is_overdue = state.outdated_at && is_head(feed) && now - *state.outdated_at >= kLongestLinger;
+      report.has_supplied = state.has_supplied && (is_head(feed) || state.led_with_samples);
+      report.has_run_long = now - state.untried_since > kLongestPause;
+      const Duration patience = report.warmth == Warmth::unsaid ? kLongestPause : kLongestLinger;
+      report.is_overdue = state.outdated_at && state.leads && now - *state.outdated_at >= patience;
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = state.process->is_at() || (state.pump && state.pump->is_catching_up());

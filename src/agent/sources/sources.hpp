@@ -46,7 +46,11 @@ class Sources {
     Time heard_at{};         // When it last did not say that it lacks packets.
     Time warm_at = -kNever;  // When it last said that it has them.
     Time restart_at = -kNever;
-    std::optional<Time> outdated_at;  // When its command was changed.
+    std::optional<Time> outdated_at;  // When its command was changed, or the head last came or went since.
+    bool is_dismissed = false;
+    bool leads = false;
+    bool led_with_samples = false;  // The last time that it did.
+    Time untried_since{};           // When it was started, or a while after it last had the head and supplied nothing.
     Duration pause{};
     int frozen_looks = 0;
     Supply supply;
@@ -80,7 +84,7 @@ class Sources {
   void look();
   void start(const Job& job, State& state);
   void watch(const Job& job, State& state);
-  void watch_supply(LogId feed, Supply& supply);
+  void watch_supply(LogId feed, State& state);
   void note_failure(const Job& job, State& state, std::string failure);
   std::string complaint(const Job& job, const State& state, LogId feed) const;
 

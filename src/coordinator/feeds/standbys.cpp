@@ -50,12 +50,10 @@ class Receivers {
   }
   bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
 
-  // Of sources that say nothing, only one that has supplied the feed is known to be listening. A head that has run for
-  // long may have come here on purpose, and would come again.
+  // A source that says nothing is known to be listening only once it has supplied the feed.
   bool is_surer_than_head(MachineId id) const {
-    return id != head_ && may_lead(id) && on(id).warmth == Warmth::unsaid && on(id).has_supplied &&
-           on(head_).warmth == Warmth::unsaid && !on(head_).has_supplied &&
-           (on(id).is_outdated || !on(head_).has_run_long);
+    return id != head_ && may_lead(id) && on(id).warmth != Warmth::unable && on(id).has_supplied &&
+           on(head_).warmth == Warmth::unsaid && !on(head_).has_supplied;
   }
   // Until the head gets samples, those since the last head was lost may be only there, even if it is down for now.
   bool may_have_what_head_lacks(MachineId id) const {
@@ -84,9 +82,11 @@ class Receivers {
     if (on(head_).warmth == Warmth::cold && best != head_ && is_sound(best) && on(best).is_steady &&
         on(best).warmth >= Warmth::lossy && may_lead(best))
       return best;
-    // One that has said nothing for so long never will. It takes over before the old receiver is ended.
+    // One that has said nothing for so long never will. It is tried, while the old receiver stands by.
     const SourceReport& head = on(head_);
-    if (head.is_overdue && is_running_mute(best) && on(best).is_steady) return best;
+    if (head.is_overdue && is_running_mute(best) && on(best).is_steady && on(best).has_run_long &&
+        !on(best).is_outdated)
+      return best;
     // A mute one that has just been started cannot say that it is cold.
     if (head.pid != 0 && head.warmth == Warmth::unsaid && head.follows_a_receiver && !head.is_steady && best != head_ &&
         is_ready(best))
@@ -319,15 +319,12 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
     const auto stands_in = [&](MachineId other) {
       const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
-      if (source == nullptr || (source->is_outdated && other != head) || source->is_overdue) return false;
-      const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid &&
-                            (other == head ? source->has_supplied || !own.has_supplied : source->has_run_long);
-      return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
+      if (source == nullptr || (source->is_outdated && other != head)) return false;
+      const bool is_as_good = other == head && source->warmth == Warmth::unsaid &&
+                              (source->has_supplied || (own.warmth == Warmth::unsaid && !own.has_supplied));
+      return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || is_as_good));
     };
-    const Receivers receivers(plan, reports, own.feed);
-    if (id != head ? stands_in(head)
-                   : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)) ||
-                         (own.is_overdue && !receivers.is_running_mute(receivers.best_standby())))
+    if (id != head ? stands_in(head) : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)))
       feeds.push_back(own.feed);
   }
   return feeds;
