@@ -18,6 +18,12 @@ std::optional<Rounds> Backlog::outage_after(Round round) const {
   return outage != outages_.end() ? std::optional(*outage) : std::nullopt;
 }
 
+std::optional<Round> Backlog::first_with_samples(Round from) const {
+  const auto stretch = std::ranges::upper_bound(stretches_, position_of_round(from, round_bytes_), {}, &Stretch::end);
+  if (stretch == stretches_.end()) return {};
+  return std::max<Round>(from, stretch->position / round_bytes_);
+}
+
 void Backlog::flag_up_to(Position position) {
   if (position <= end_) return;
   if (end_ == first_ || position - end_ >= outage_bytes_) {

@@ -25,6 +25,8 @@ class Backlog {
   // The first outage that ends after `round`: a gap of `outage_bytes` or more, or the one before the first packet.
   std::optional<Rounds> outage_after(Round round) const;
 
+  std::optional<Round> first_with_samples(Round from) const;
+
   // It has had packets, and has no outage among the rounds that it still keeps.
   bool is_unbroken() const { return end_ > first_ && outages_.empty(); }
 

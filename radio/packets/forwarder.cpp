@@ -35,6 +35,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_a
       log_(log),
       is_attended_(is_attended),
       sequence_(receiver.sequence()),
+      sequencer_(receiver.sequencer()),
       backlog_(receiver.backlog()),
       acked_(backlog_.ready()),
       heard_end_(backlog_.end()),
@@ -146,6 +147,12 @@ bool Forwarder::awaits_standby(Rounds outage) const {
   return now - seen->second < kHandOverTime + (may_wake ? std::min(sequence_.hold, kLongestPause) : 0s);
 }
 
+std::optional<Round> Forwarder::first_held_back() const {
+  if (const auto outage = backlog_.outage_after(acked_)) return backlog_.first_with_samples(outage->end - 1);
+  const std::optional<Position> resumed_at = sequencer_.resumed_at();
+  return resumed_at ? std::optional<Round>(*resumed_at / backlog_.round_bytes()) : std::nullopt;
+}
+
 void Forwarder::send() {
   mender_.tick();
   watch_backlog();
@@ -153,6 +160,7 @@ void Forwarder::send() {
   const Round seasoned = std::exchange(seasoned_, backlog_.ready());
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
+  client_->claim(first_held_back());
   const Round awaited = std::min(next_outage().value_or(Rounds{kForever}).first, first_awaited_gap());
   if (awaited <= client_->end() && client_->acked() == client_->end())
     backlog_.make_room(rounds_in(sequence_.hold + 2 * kHandOverTime) * backlog_.round_bytes());

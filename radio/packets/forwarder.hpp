@@ -5,7 +5,8 @@
 // writer goes on from the log's end. So when one dies the other has nothing to notice, and nothing to take over.
 //
 // But one that has just started, or has been cut off, must not put flags where another has the samples and is only
-// behind. So before it flags an outage, it waits until the log has stopped gaining samples.
+// behind. So before it flags an outage, it waits until the log has stopped gaining samples. Meanwhile it claims the
+// first round after the outage, so that no flags can pass that.
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
 // machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
@@ -57,6 +58,7 @@ class Forwarder {
   void open();
   void watch_backlog();
   bool awaits_standby(Rounds outage) const;
+  std::optional<Round> first_held_back() const;
   void send();
   void stand_by();
   void catch_up();
@@ -73,6 +75,7 @@ class Forwarder {
   LogId log_;
   bool is_attended_;  // An attendant flags this antenna while it is silent.
   SequencerOptions sequence_;
+  const Sequencer& sequencer_;
   Backlog& backlog_;
   Round acked_;
   Position heard_end_;

@@ -176,6 +176,12 @@ void Sequencer::finish() {
   }
 }
 
+std::optional<Position> Sequencer::resumed_at() const {
+  if (!is_witnessed(waiting_)) return {};
+  const Waiting& first = waiting_.packets.begin()->second;
+  return has_jumped(first.samples, first.arrival) ? std::nullopt : std::optional(first.samples.position);
+}
+
 void Sequencer::withdraw(Position position) {
   if (const auto first = waiting_.packets.find(position); first != waiting_.packets.end()) {
     first->second.is_disputed = true;

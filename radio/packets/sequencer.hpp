@@ -55,6 +55,8 @@ class Sequencer {
   bool has_only_repeats() const { return has_repeats_ && later_ <= tally_.invalid + tally_.early; }
   // The rounds of a capture in which it has flagged packets that then came after all.
   const RoundSet& too_late() const { return too_late_; }
+  // Where the stream has gone on after a gap, if it is only waiting for late packets before it believes that.
+  std::optional<Position> resumed_at() const;
   bool done() const { return backlog_.end() >= options_.end; }
 
  private:

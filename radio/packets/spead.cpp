@@ -8,7 +8,8 @@ constexpr std::size_t kWordBytes = 8;
 enum StandardItem : std::uint32_t { kCounter = 1, kHeapSize, kOffset, kLength };
 
 // What a flood of unfinished heaps can make a receiver keep.
-constexpr std::size_t kMostPartials = 256;
+constexpr std::size_t kMostMemory = 64 * kMiB;
+constexpr std::size_t kOverheadBytes = 256;  // Of a heap, and of a part.
 constexpr std::size_t kMostParts = 256;
 constexpr std::size_t kMostItems = 1024;
 constexpr std::size_t kMostHeapBytes = 256 * kKiB;
@@ -62,13 +63,24 @@ const Heap* HeapAssembler::take(const Datagram& datagram, Tally& tally) {
   return join({datagram.sender, datagram.destination, *counter, *size}, *offset, datagram.arrival, tally);
 }
 
+std::size_t HeapAssembler::Partial::memory() const {
+  return bytes + (1 + parts.size()) * kOverheadBytes + items.size() * sizeof(SpeadItem);
+}
+
+HeapAssembler::Partial HeapAssembler::remove(Key key) {
+  Partial partial = std::move(partials_.extract(key).mapped());
+  by_serial_.erase(partial.serial);
+  memory_ -= partial.memory();
+  return partial;
+}
+
 // A heap that is never finished needs no count here. It leaves a gap, which is counted.
 const Heap* HeapAssembler::join(const Key& key, std::uint64_t offset, Time arrival, Tally& tally) {
-  if (partials_.size() == kMostPartials && !partials_.contains(key)) {
-    partials_.erase(std::ranges::min_element(partials_, {}, [](const auto& entry) { return entry.second.began; }));
-  }
-  Partial& partial = partials_[key];
-  if (partial.parts.empty() || arrival - partial.began > kPartialLifetime) partial = {arrival};
+  while (memory_ > kMostMemory) remove(by_serial_.begin()->second);
+  if (partials_.contains(key) && arrival - partials_.at(key).began > kPartialLifetime) remove(key);
+  const auto [entry, is_new] = partials_.try_emplace(key, Partial{arrival, ++serial_});
+  Partial& partial = entry->second;
+  if (is_new) by_serial_[partial.serial] = key, memory_ += partial.memory();
 
   const auto next = partial.parts.lower_bound(offset);
   const bool overlaps =
@@ -80,19 +92,20 @@ const Heap* HeapAssembler::join(const Key& key, std::uint64_t offset, Time arriv
       partial.items.size() + heap_.items.size() > kMostItems) {
     return tally.leave_out(&Tally::malformed, "it is empty, or its heap has too many packets or items"), nullptr;
   }
+  memory_ -= partial.memory();
   // A sender may repeat the items in every packet.
   for (const SpeadItem& item : heap_.items) {
     if (std::ranges::count(partial.items, item.id, &SpeadItem::id) == 0) partial.items.push_back(item);
   }
   partial.parts.emplace(offset, Buffer::copy_of(heap_.payload));
   partial.bytes += heap_.payload.size();
+  memory_ += partial.memory();
   if (partial.bytes < key.size) return nullptr;
 
   Buffers parts;
   for (const auto& [at, part] : partial.parts) parts.push_back(part);
   joined_ = Buffer::join(parts);
-  heap_ = {std::move(partial.items), joined_.view()};
-  partials_.erase(key);
+  heap_ = {remove(key).items, joined_.view()};
   return &heap_;
 }
 

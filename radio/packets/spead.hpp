@@ -38,13 +38,20 @@ class HeapAssembler {
   };
   struct Partial {
     Time began{};
+    std::uint64_t serial = 0;
     std::vector<SpeadItem> items;
     std::map<std::uint64_t, Buffer> parts;  // By offset. They do not overlap.
     std::size_t bytes = 0;
+
+    std::size_t memory() const;
   };
   const Heap* join(const Key& key, std::uint64_t offset, Time arrival, Tally& tally);
+  Partial remove(Key key);
 
   std::map<Key, Partial> partials_;
+  std::map<std::uint64_t, Key> by_serial_;
+  std::uint64_t serial_ = 0;
+  std::size_t memory_ = 0;
   Heap heap_;
   Buffer joined_;
 };

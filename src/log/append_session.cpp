@@ -3,11 +3,13 @@
 #include <cstring>
 
 #include "core/wire.hpp"
+#include "log/frame_joiner.hpp"
 
 namespace tidelock {
 namespace {
 constexpr Duration kComparePatience = 1s;
-}
+constexpr Duration kClaimLifetime = 2s;
+}  // namespace
 
 AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read,
                              ConnectionPtr connection, const Message& first, OwnCopy own_copy,
@@ -44,6 +46,8 @@ void AppendSession::receive(const Message& message) {
   const std::size_t frame_bytes = layout().frame_bytes;
   const auto append = expect<Append>(message);
   head_.note_heard(append.heard);
+  claim_ = append.claim;
+  if (claim_) head_.note_claim(*claim_);
   if (append.echo_ms) round_trip_ms_.add(static_cast<std::int32_t>(now_ms() - *append.echo_ms), access_.loop.now());
   well_formed(append.first == received_, "frames out of order");
   well_formed(message.body.size() % frame_bytes == 0, "part of a frame");
@@ -59,11 +63,26 @@ void AppendSession::advance() {
   if (gap_) return head_.was_head_at(gap_->probe) ? refuse(Refusal::gap, gap_->end) : void();
   while (!waiting_.empty() && settle_known_rounds() && head_.has_room()) {
     reader_.reset();
-    head_.append(waiting_.front());
+    const Round end = end_of_unclaimed();
+    if (end == next_) break;
+    head_.append(waiting_.front().slice(0, (end - next_) * layout().frame_bytes));
     head_.note_flagged(flagged_.within({next_, head_.end()}));
     consume(head_.end() - next_);
   }
   if (!refused_) acknowledge();
+}
+
+// Of the oldest waiting frames: where they first have flags for a round that another writer has samples for.
+Round AppendSession::end_of_unclaimed() const {
+  const std::size_t frame_bytes = layout().frame_bytes;
+  const ByteView frames = waiting_.front().view();
+  const Rounds rounds{next_, next_ + frames.size() / frame_bytes};
+  for (const auto& [round, claimed_at] : head_.claims()) {
+    if (rounds.contains(round) && round != claim_ && access_.loop.now() - claimed_at < kClaimLifetime &&
+        is_flagged(frames.subspan((round - next_) * frame_bytes, frame_bytes)))
+      return round;
+  }
+  return rounds.end;
 }
 
 // Works through the waiting frames whose rounds the log has. True if a frame for a new round is next.

@@ -41,6 +41,7 @@ class AppendSession {
   std::uint32_t now_ms() const { return static_cast<std::uint32_t>(access_.loop.now() / 1ms); }
   void receive(const Message& message);
   bool settle_known_rounds();
+  Round end_of_unclaimed() const;
   void restore();
   void compare(const Frames& logged);
   void consume(Round count);
@@ -55,6 +56,7 @@ class AppendSession {
   ConnectionPtr connection_;
   Sender sender_;
   RoundSet flagged_;
+  std::optional<Round> claim_;
   std::deque<Buffer> waiting_;  // Frames from `next_` up to `received_`.
   Round next_;
   Round received_;

@@ -35,6 +35,12 @@ class Head {
   void append(const Buffer& frames);
   void note_flagged(const RoundSet& rounds) { uncommitted_flags_.add(rounds); }
   Round flagged() const { return flagged_; }  // How many of those it has committed in this epoch.
+  void note_claim(Round round) {
+    claims_.erase(claims_.begin(), claims_.lower_bound(end()));
+    claims_[round] = access_.loop.now();
+    if (claims_.size() > kMostClaims) claims_.erase(std::prev(claims_.end()));
+  }
+  const std::map<Round, Time>& claims() const { return claims_; }  // When each was last made; see Append.
   // Whether the plan on its own disk has its epoch as the tail.
   void note_plan(bool has_plan) { tail_->note_plan(has_plan); }
   // Call when its own replica or a member may have synced more. Counts the time that it took.
@@ -61,6 +67,8 @@ class Head {
   void note_audience() { tail_->recent().note_audience(access_.loop.now()); }
 
  private:
+  static constexpr std::size_t kMostClaims = 64;
+
   struct Arrival {
     Rounds rounds;
     Time time{};
@@ -88,6 +96,7 @@ class Head {
   Round limit_ = kForever;
   Round heard_ = 0;
   RoundSet uncommitted_flags_;
+  std::map<Round, Time> claims_;
   Round flagged_ = 0;
   std::uint64_t probes_ = 0;
   std::deque<Arrival> uncommitted_;

@@ -30,7 +30,9 @@ struct Append {
   Incarnation to = 0;
   // The last answer's `sent_ms`, plus the time since it came. So the head sees how long frames queue on their way.
   std::optional<std::uint32_t> echo_ms;
-  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged, echo_ms)
+  // A later round for which the writer has samples. Other writers' flags for it wait, while it keeps saying so.
+  std::optional<Round> claim;
+  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged, echo_ms, claim)
 };
 
 // Head to writer.

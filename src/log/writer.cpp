@@ -14,6 +14,7 @@ constexpr std::size_t kOpeningBytes = 6 * kLogBatchBytes;
 constexpr std::size_t kUsuallyInFlight = 2;  // Messages.
 constexpr Duration kOutputPeriod = 8ms;      // Somebody waits for it, and a run has few.
 constexpr Duration kFeedPeriod = 16ms;
+constexpr Duration kClaimPeriod = 100ms;
 }  // namespace
 
 LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender)
@@ -90,8 +91,16 @@ Append LogWriter::append_of(Rounds rounds) const {
   Append append{access_.directory.run, log_, rounds.first, acked_, std::max(epoch_, acked_in()), sender_};
   append.flagged = flagged_.within(rounds);
   append.to = dialled_;
+  append.claim = claim_;
   if (clock_lead_) append.echo_ms = static_cast<std::uint32_t>((access_.loop.now() + *clock_lead_) / 1ms);
   return append;
+}
+
+void LogWriter::claim(std::optional<Round> round) {
+  claim_ = round;
+  if (!claim_ || !connection_ || access_.loop.now() - claimed_at_ < kClaimPeriod) return;
+  claimed_at_ = access_.loop.now();
+  send(*connection_, append_of({transmitted_, transmitted_}));
 }
 
 void LogWriter::send_gathered() {

@@ -34,6 +34,8 @@ class LogWriter {
   void push_parts(Buffers parts);  // Whole frames together, though not each by itself.
   // Has these rounds counted as flagged. Call it before they are pushed.
   void flag(const RoundSet& rounds) { flagged_.add(rounds); }
+  // It has samples for that round, and cannot push them yet. Call it again and again; see Append.
+  void claim(std::optional<Round> round);
 
   std::function<void(const Acked&)> on_acked;
   std::function<void(const Refused&)> on_refused;  // Nothing follows it.
@@ -68,6 +70,8 @@ class LogWriter {
   Round transmitted_ = 0;      // On this connection.
   Round first_new_ = 0;        // That its head had yet to commit, when it was made.
   RoundSet flagged_;
+  std::optional<Round> claim_;
+  Time claimed_at_{};
   Time sent_at_ = -kNever;
   std::optional<Duration> clock_lead_;  // Of the head, once it has answered on this connection.
   bool accepted_ = false;

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The command is changed to one that says nothing, and listens on the wrong port. It is tried at the head, which then
+"""The command is changed to one that says nothing, and never gets to listen. It is tried at the head, which then
 goes back to the old receiver, with no sample lost."""
 # Bug: 1363
 from support.lab import (RECEIVE, Digitiser, Lab, alive, cluster_with_ports, dish, flagged_rounds, need, ok, steady,
@@ -7,12 +7,12 @@ from support.lab import (RECEIVE, Digitiser, Lab, alive, cluster_with_ports, dis
 
 with Lab() as c:
     cluster_with_ports(c, 4)
-    write_graph(c, RECEIVE + " --hold 60 2>/dev/null", standby=True)
+    write_graph(c, RECEIVE + " --hold 60", standby=True)
     ok(c("submit", c.graph, "--machines", 4))
     digitiser = Digitiser(c)
     need(until(lambda: dish(c).get("acked", 0) > 1500, 60), "nothing is logged")
     need(before := steady(c), "no standby")
-    write_graph(c, RECEIVE.replace("$PORT", "$((PORT + 8))") + " 2>/dev/null", standby=True)
+    write_graph(c, "exec sleep 600", standby=True)
     ok(c("submit", c.graph))
     need(until(lambda: dish(c).get("source_pid") not in (None, 0, before["source_pid"]), 60), "it was not tried")
     sent = digitiser.sent

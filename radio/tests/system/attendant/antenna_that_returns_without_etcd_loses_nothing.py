@@ -3,12 +3,8 @@
 The flags stop when it sends again.
 
 Three antennas' receivers have standbys. While etcd is paused, one antenna is silent for 14 s.
-Every later packet reaches both of its receivers, but the first of them are flags. With --control etcd is not paused.
-
-Cause: while etcd does not answer, Forwarder::awaits_standby (radio/packets/forwarder.cpp) holds an outage and all that
-follows it back for half of --hold. The attendant sees only the log, and counts that time as silence too."""
+Every later packet reaches both of its receivers, but the first of them are flags. With --control etcd is not paused."""
 # Bug: 1428
-# Open: always
 import re
 import signal
 import socket

@@ -4,12 +4,8 @@ docs/digitisers.md has --patience raised for late packets.
 
 Three antennas send to `receive --patience 5`. One is silent for 11 s, and is flagged, rightly. Then every packet comes
 again, in order and on time, and is counted as `taken`. But two more seconds are flags. With --control the patience
-is the default.
-
-Cause: Sequencer::settle_first (radio/packets/sequencer.cpp) waits the whole patience at the outage, and shows no sign
-of life meanwhile, while the flags trail the array by a fixed Attendant::kTrail of 2 s."""
+is the default."""
 # Bug: 1426
-# Open: always
 import socket
 import subprocess as sp
 import sys
