@@ -1,10 +1,14 @@
 # 1472: A capture of half the rate is logged at the wrong times, with exit code 0
 
-**Open.** Of ten seconds with EDV 1 headers, `receive --pcap` squeezes two into the first half of their seconds, leaves eight out as malformed, and exits 0. Its line of counts does name the rate. This is what remains of [1235](1235-half-the-rate-is-squeezed.md).
+**Symptom.** Of ten seconds with EDV 1 headers, `receive --pcap` squeezes two into the first half of their seconds, leaves eight out as malformed, and exits 0. Its line of counts does name the rate. This is what remains of [1235](1235-half-the-rate-is-squeezed.md).
 
 **Promise.** Exit code 0 means that the feed has all of a capture (docs/digitisers.md). Another rate is refused (docs/correlator.md).
 
 **Cause.** `VdifDepacketiser::take` holds nothing back and only counts a misfit. Neither the first pass over the capture nor `vouch_for` looks at that count.
+
+**Fix.** The first pass over a capture, and the receiver of a pipe, refuse a rate that does not fit with exit code 2. A capture whose stream is fully declared now has its first seconds looked at too.
+
+**What remains.** A declared pipe has no first pass, so two seconds of it are logged before the refusal.
 
 **Test.** `radio/tests/system/captures/capture_of_half_the_rate_is_refused.py`
 

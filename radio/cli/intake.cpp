@@ -13,6 +13,7 @@ namespace {
 constexpr int kMostCapturedInATurn = 4096;
 constexpr Duration kListingTime = 2s;  // For which streams are looked for, once it is clear that none will be taken.
 constexpr double kSecondsThatShowTheRate = 3;
+constexpr Duration kLookBeyondTheEnd = 2s;
 constexpr double kLeastSafeBufferSeconds = 0.1;
 constexpr Duration kIdlePeriod = 10ms;
 // To be woken for a packet costs several times as much as to read it. So they gather in the kernel for this long, but
@@ -123,19 +124,27 @@ void Intake::read_socket() {
   ticker_.emplace(*loop_, gathering_, [this] { read_socket(); });
 }
 
+// One that can add nothing more is read all the same, to see whether the feed lacks any of it. A pipe may never end.
+bool Intake::wants_more_of_capture() {
+  const radio::Sequencer& sequencer = receiver_->sequencer();
+  if (!sequencer.done() || adds_nothing_) return true;
+  done_at_ = done_at_.value_or(loop_->now());
+  return sequencer.has_flagged_gaps() && open_below_ > 0 &&
+         (file_->can_be_read_twice() || loop_->now() - *done_at_ < kLookBeyondTheEnd);
+}
+
 // A file can wait, so it is read no faster than the backlog empties.
 void Intake::read_capture() {
   radio::Backlog& backlog = receiver_->backlog();
   try {
-    // One that can add nothing is read all the same, to see whether the feed has it.
-    for (int packets = 0; !receiver_->sequencer().done() || adds_nothing_; ++packets) {
+    for (int packets = 0; wants_more_of_capture(); ++packets) {
       if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || is_busy_()) return;
       if (packets == kMostCapturedInATurn || !capture_->is_ready()) return;
       if (const auto datagram = capture_->next(receiver_->tally())) receiver_->take(*datagram);
       if (capture_->has_ended()) break;
     }
   } catch (const BadInput& error) {
-    damage_ = error.what();
+    if (!done_at_) damage_ = error.what();
   }
   try {
     receiver_->sequencer().finish();

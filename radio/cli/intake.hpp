@@ -48,6 +48,7 @@ class Intake {
   void await_packets();
   void survey();
   void read_socket();
+  bool wants_more_of_capture();
   void read_capture();
   void end();
   std::string summary() const;
@@ -65,6 +66,7 @@ class Intake {
   std::optional<Ticker> ticker_;
   std::function<bool()> is_busy_ = [] { return false; };
   Round open_below_ = 0;
+  std::optional<Time> done_at_;  // When a capture came to `--until`.
   bool ended_ = false;
   bool adds_nothing_ = false;  // The feed was at `--until` from the start.
   bool interrupted_ = false;

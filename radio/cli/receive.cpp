@@ -100,10 +100,10 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
 // Throws Failure unless the feed has every sample of a capture that has been read to its end.
 void vouch_for(const std::string& capture, radio::Receiver& receiver, const radio::Comparer& comparer, Round run_end) {
   if (const std::string shortfall = comparer.shortfall(); !shortfall.empty()) throw Failure(capture + " " + shortfall);
-  if (const RoundSet& late = receiver.sequencer().too_late(); !late.empty()) {
+  if (const RoundSet& late = receiver.sequencer().out_of_order(); !late.empty()) {
     throw Failure(
-        fmt::format("{} is out of order: packets of {} rounds, from round {} on, came after they had been "
-                    "flagged; put its parts in order, or raise --patience",
+        fmt::format("{} is out of order: packets of {} rounds, from round {} on, came too late or too soon; put its "
+                    "parts in order, or raise --patience",
                     capture, late.count(), late.runs().front().first));
   }
   const radio::Backlog& backlog = receiver.backlog();

@@ -9,12 +9,20 @@ namespace tidelock::cli {
 
 void convert_standard_input(const radio::VdifOptions& options, int output) {
   constexpr int kPauseMs = 200;
+  constexpr int kTicksBeyondTheEnd = 10;  // Of a pipe, which may never end.
   radio::VdifConverter converter(options, [output](ByteView frames) { write_fully(output, frames); });
   std::vector<std::byte> chunk(256 * kKiB);
-  while (!converter.done()) {
+  const bool is_file = lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0;
+  auto ticked_at = std::chrono::steady_clock::now();
+  for (int ticks_since_done = 0; converter.wants_more() && (is_file || ticks_since_done < kTicksBeyondTheEnd);) {
+    if (const auto now = std::chrono::steady_clock::now(); now - ticked_at >= kPauseMs * 1ms) {
+      ticked_at = now;
+      converter.tick();
+      ticks_since_done += converter.done() ? 1 : 0;
+    }
     if (pollfd input = {STDIN_FILENO, POLLIN}; poll(&input, 1, kPauseMs) == 0) {
       converter.pause();
-      if (converter.done()) break;
+      if (converter.done()) continue;
     }
     const ssize_t got = ::read(STDIN_FILENO, chunk.data(), chunk.size());
     if (got == 0) break;

@@ -113,8 +113,11 @@ void Sequencer::note_settled_part(const Samples& samples) {
   if (samples.position < first_)
     backlog_.on_passed_over(samples.position, samples.values.slice(0, first_ - samples.position));
   const Rounds bytes{static_cast<Round>(std::max<Position>(samples.position, 0)), static_cast<Round>(samples.end())};
-  if (missing_.overlaps(bytes))
-    too_late_.add({bytes.first / backlog_.round_bytes(), divide_up(samples.end(), backlog_.round_bytes())});
+  if (missing_.overlaps(bytes)) note_out_of_order(bytes);
+}
+
+void Sequencer::note_out_of_order(Rounds bytes) {
+  out_of_order_.add({bytes.first / backlog_.round_bytes(), divide_up(bytes.end, backlog_.round_bytes())});
 }
 
 void Sequencer::take_rate(const Samples& samples) {
@@ -173,6 +176,12 @@ void Sequencer::finish() {
   for (settle(end); !jumped_.packets.empty() && !done(); settle(end)) believe_jump();
   for (Queue* queue : {&waiting_, &spares_}) {
     while (!queue->packets.empty() && !done()) drop(*queue, queue->packets.begin());
+  }
+  RoundSet unfilled = missing_;
+  unfilled.add({static_cast<Round>(backlog_.end()), static_cast<Round>(options_.end)});
+  const RoundSet left_out = early_.within(unfilled);
+  for (const Rounds bytes : left_out.runs()) {
+    if (bytes.count() >= kWitnesses * early_size_) note_out_of_order(bytes);  // Fewer are wrong stamps.
   }
 }
 
@@ -340,7 +349,10 @@ void Sequencer::believe_jump() {
 
 void Sequencer::drop(Queue& queue, Queue::Packets::iterator stray, std::string why) {
   tally_.leave_out(&Tally::early, std::move(why));
-  queue.take(stray);
+  const Samples samples = queue.take(stray).samples;
+  if (is_live_ || samples.values.empty() || samples.position < 0) return;
+  early_.add({static_cast<Round>(samples.position), static_cast<Round>(samples.end())});
+  early_size_ = samples.size;
 }
 
 void Sequencer::set_aside(Queue::Packets::iterator stray) {

@@ -53,8 +53,9 @@ class Sequencer {
   Position reached() const { return has_begun() ? backlog_.end() : passed_; }
   // It has been given packets of rounds that the feed has, and has left out none of later rounds but for strays.
   bool has_only_repeats() const { return has_repeats_ && later_ <= tally_.invalid + tally_.early; }
-  // The rounds of a capture in which it has flagged packets that then came after all.
-  const RoundSet& too_late() const { return too_late_; }
+  // The rounds for which a capture has packets that came too late, or much too soon, and that nothing else has filled.
+  const RoundSet& out_of_order() const { return out_of_order_; }
+  bool has_flagged_gaps() const { return !missing_.empty(); }
   // Where the stream has gone on after a gap, if it is only waiting for late packets before it believes that.
   std::optional<Position> resumed_at() const;
   bool done() const { return backlog_.end() >= options_.end; }
@@ -83,6 +84,7 @@ class Sequencer {
 
   bool has_begun() const { return tally_.taken + tally_.overflowed > 0; }
   void note_settled_part(const Samples& samples);
+  void note_out_of_order(Rounds bytes);
   void take_rate(const Samples& samples);
   void unwrap(Samples& samples, Time arrival) const;
   double seconds_of(Position bytes) const { return static_cast<double>(bytes) / options_.bytes_per_s; }
@@ -119,7 +121,9 @@ class Sequencer {
   Position passed_ = 0;
   bool has_repeats_ = false;
   RoundSet missing_;  // Of a capture, by bytes.
-  RoundSet too_late_;
+  RoundSet early_;    // The same.
+  RoundSet out_of_order_;
+  Position early_size_ = 0;  // Of the last such packet.
   std::uint64_t later_ = 0;  // Packets that end after `first_`.
   Queue waiting_;            // One at most for each position.
   Queue spares_;

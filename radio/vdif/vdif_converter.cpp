@@ -40,7 +40,7 @@ VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
       next_(first_),
       end_(options.until ? position_of_round(*options.until, options.round_bytes) : kFar) {
   if (options.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
-  framer_.on_frame = [this](const VdifHeader& header, ByteView frame) { return take(header, frame), !done(); };
+  framer_.on_frame = [this](const VdifHeader& header, ByteView frame) { return take(header, frame), wants_more(); };
   framer_.on_damage = [this](const std::string& problem) { note_damage(problem); };
 }
 
@@ -50,17 +50,23 @@ std::string VdifConverter::at_offset(const std::string& problem) const {
 
 // It leaves a gap, which is flagged like any other.
 void VdifConverter::note_damage(const std::string& problem) {
+  if (done()) return;
   if (counts_.damaged++ == 0) first_damage_ = at_offset(problem);
   if (damaged_in_a_row_++ == 0) lasting_damage_ = at_offset(problem);
   if (damaged_in_a_row_ == kMostDamagedInARow) throw BadInput(lasting_damage_);
 }
 
 void VdifConverter::push(ByteView bytes) {
-  if (!done()) pass_on_after([&] { framer_.push(bytes); }, kReorderFrames);
+  if (wants_more()) pass_on_after([&] { framer_.push(bytes); }, kReorderFrames);
 }
 
 void VdifConverter::pause() {
   if (!done()) pass_on_after([&] { framer_.pause(); }, 0);
+}
+
+void VdifConverter::tick() {
+  const Position aged = std::exchange(next_at_tick_, next_);
+  pass_on(std::ranges::count_if(placed_, [&](const Placed& placed) { return placed.end > aged; }));
 }
 
 void VdifConverter::finish() {
@@ -84,11 +90,13 @@ void VdifConverter::vouch() const {
 
 // What came before an error is sound.
 void VdifConverter::pass_on_after(const std::function<void()>& step, std::size_t kept) {
+  const bool was_done = done();
   try {
     step();
   } catch (const BadInput&) {
     pass_on(0);
-    throw;
+    if (!was_done) throw;
+    missing_ = {};
   }
   pass_on(done() ? 0 : kept);
 }
@@ -112,6 +120,7 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
     if (++frames_of_others_ == kPatienceFrames && counts_.frames + counts_.invalid == 0) refuse_absent_thread();
     return;
   }
+  if (done()) return look_beyond_the_end(header);
   const VdifExtension extension(header.format, frame, options_.choice);
   header.invalid |= extension.marks_invalid();
   if (header.invalid) {
@@ -122,7 +131,8 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
         known != framer_.threads().end() ? known->second == header.format : header.format.flaw().empty();
     if (sensible && options_.start && options_.sample_rate != 0 && decoder_.misfit(header.format).empty() &&
         header.misfit(options_.sample_rate).empty() && jump(header).empty() && follows_on(header)) {
-      hold(position_of(header), std::vector(header.format.values(), kFlagByte));
+      unplaced_.emplace_back(position_of(header), std::vector(header.format.values(), kFlagByte));
+      check_rate(false);
     }
     return;
   }
@@ -205,8 +215,18 @@ bool VdifConverter::is_after_an_outage(const VdifHeader& header, double gap_s) c
 
 // The stamp of an invalid frame may be rubbish too. Believed, it would have true frames given up for lost.
 bool VdifConverter::follows_on(const VdifHeader& header) const {
-  const Position newest = held_.empty() ? next_ : held_.rbegin()->first;
+  const Position newest = !unplaced_.empty() ? unplaced_.back().first : held_.empty() ? next_ : held_.rbegin()->first;
   return position_of(header) - newest <= static_cast<Position>(kReorderFrames / 8 * header.format.values());
+}
+
+void VdifConverter::note_if_too_late(Position end) {
+  const auto last = static_cast<Round>(end - 1);
+  if (!too_late_ && end > 0 && missing_.covers({last, last + 1})) too_late_ = last / options_.round_bytes;
+}
+
+void VdifConverter::look_beyond_the_end(const VdifHeader& header) {
+  if (header.invalid || !decoder_.misfit(header.format).empty() || !header.misfit(options_.sample_rate).empty()) return;
+  note_if_too_late(position_of(header) + static_cast<Position>(header.format.values()));
 }
 
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
@@ -224,8 +244,7 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
     refuse(fmt::format("thread {} has two streams, with other samples for the same time", options_.choice.thread));
   }
   if (end <= next_) {
-    const auto last = static_cast<Round>(end - 1);
-    if (!too_late_ && !are_flags(values) && missing_.covers({last, last + 1})) too_late_ = last / options_.round_bytes;
+    if (!are_flags(values)) note_if_too_late(end);
     return void(++counts_.dropped);
   }
   if (const auto same = held_.find(position); same != held_.end()) {

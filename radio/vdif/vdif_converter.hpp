@@ -65,7 +65,12 @@ class VdifConverter {
   void finish();       // Fills up the last round with flags, unless it vouches.
   void vouch() const;  // After that. Throws if it vouches, and has left samples out.
 
+  // Call it now and then. No frame waits for a rival beyond the second call, however slow or silent its thread is.
+  void tick();
+
   bool done() const { return next_ >= end_; }
+  // Once it is done, only to see whether the input still has frames for a gap that was flagged.
+  bool wants_more() const { return !done() || (options_.vouches_below && !missing_.empty() && !too_late_); }
   const Counts& counts() const { return counts_; }
   const std::string& first_damage() const { return first_damage_; }
   std::string advice() const { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
@@ -91,6 +96,8 @@ class VdifConverter {
   void pass_on(std::size_t kept);
   void pass_on_after(const std::function<void()>& step, std::size_t kept);
   void place_the_rest();
+  void note_if_too_late(Position end);
+  void look_beyond_the_end(const VdifHeader& header);
   void refuse_absent_thread() const;
 
   VdifOptions options_;
@@ -121,6 +128,7 @@ class VdifConverter {
   RoundSet missing_;               // By bytes: the latest gaps.
   std::optional<Round> too_late_;  // The first for which a frame came after its gap was flagged.
   Position samples_end_ = 0;
+  Position next_at_tick_ = 0;
   Position first_;
   Position next_;
   Position end_;

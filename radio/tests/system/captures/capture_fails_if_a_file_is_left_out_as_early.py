@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """Eleven files of a second each are joined as a shell's * sorts them: 0, 1, 10, 2, ... Exit code 0 must mean that the
-feed has them all. With --control they are in order.
-
-Cause: file 10 is taken for a false jump and dropped as `early`, and vouch_for() looks only at what came too late."""
+feed has them all. With --control they are in order."""
 # Bug: 1479
-# Open: always
 import sys
 
 from radio_support.packets import pcap

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """A capture of ten seconds has real samples, and EDV 1 headers that state half the feed's rate. `feed --vdif` refuses
-such frames before it logs any, and so must `receive`. With --control the rate is the right one.
-
-Cause: VdifDepacketiser::take holds nothing back, and once it knows, it only counts the packets as malformed."""
+such frames before it logs any, and so must `receive`. With --control the rate is the right one."""
 # Bug: 1472
-# Open: always
 import struct
 import sys
 

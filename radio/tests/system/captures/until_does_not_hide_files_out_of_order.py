@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """Three files are joined with the last two swapped. `--until` is the end of the latest, as the documents advise.
-Exit code 0 must mean that the feed has them all. With --control there is no `--until`.
-
-Cause: both commands stop reading once a frame reaches `--until`, and vouch for what they have not read."""
+Exit code 0 must mean that the feed has them all. With --control there is no `--until`."""
 # Bug: 1471
-# Open: always
 # Cases: vdif
 import sys
 

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """A digitiser misses a pulse, and stamps one second twice. Once its stamps have caught up, its packets have no rival
-and must be logged. With --control it misses none.
-
-Cause: Rivalry takes the repeated second for a second stream's turn, and so distrusts twice as many packets after it."""
+and must be logged. With --control it misses none."""
 # Bug: 1477
-# Open: always
 import socket
 import sys
 import time

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """One thread of a live VDIF stream falls silent, and the other goes on. All that the first had sent must be logged,
-and only its silence flagged. With --control both threads fall silent.
-
-Cause: VdifConverter keeps its last 64 frames for a rival, until more of that thread come or the whole input pauses."""
+and only its silence flagged. With --control both threads fall silent."""
 # Bug: 1470
-# Open: always
 import subprocess
 import sys
 import threading

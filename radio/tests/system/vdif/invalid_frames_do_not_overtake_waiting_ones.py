@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """A recording in order has real samples, and EDV 1 headers that state the bandwidth. One frame in four is marked
-invalid. All the others must be logged. With --control `--ignore-extended` is given.
-
-Cause: the valid frames wait for the check of the rate, but VdifConverter::take places invalid ones at once."""
+invalid. All the others must be logged. With --control `--ignore-extended` is given."""
 # Bug: 1473
-# Open: always
 import struct
 import sys
 
