@@ -6,7 +6,7 @@
 
 **Cause.** Samples were compared only between different senders, stations or addresses, and only by their first 256 bytes. A recording's frames were compared only while both were waiting for a gap.
 
-**Fix.** One class, `Rivalry`, compares every payload with the last for its stamp, for packets and recordings alike. A rival takes back the one that came first: a recording's last 64 frames are held for that, and a receiver's rounds for one more turn of 4 ms.
+**Fix.** One class, `Rivalry`, compares every payload with the last for its stamp, for packets and recordings alike. A rival takes back the one that came first: a recording's last 64 frames are held for that, for 0.4 s at most, and a receiver's rounds for one more turn of 4 ms.
 While contradictions go on, live packets are left out, and a capture or a recording is refused.
 
 To count every contradiction alike would refuse a capture for four wrong stamps in a row, and would drop the true packets after a false jump. So it takes 28 from one sender, and a stamp that was far ahead and not believed does not count.

@@ -390,7 +390,8 @@ TEST_F(Packets, OfTwoStreamsFromOneSenderNeitherIsTakenHoweverTheyTakeTurns) {
       }
     }
     wait(1s);
-    EXPECT_EQ(tally().taken, burst > 64 ? 2 * burst : 0);  // A first long turn is just what a step back looks like.
+    EXPECT_EQ(tally().taken,
+              2 * std::max<Position>(0, burst - 64));  // A first long turn is just what a step back looks like.
     EXPECT_THAT(tally().complaint, testing::HasSubstr("two streams"));
   }
 }

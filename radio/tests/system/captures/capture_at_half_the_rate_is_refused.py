@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A capture whose seconds have half the samples that they should is refused before any of it is logged."""
-# Bug: 1235
+# Bug: 1472
 from radio_support.packets import pcap
 from support.lab import F, START, Lab, ok, vdif
 

@@ -3,7 +3,8 @@
 as `foreign`, and dropped", and a `missing` packet is one that never came.
 
 A capture has every packet of 512 digitisers, whose heaps of four packets are under way at once. `receive --station`
-logs 8 of that station's 40 heaps, counts none as missing, and exits 0. With --control the capture has 200 digitisers."""
+logs 8 of that station's 40 heaps, counts none as missing, and exits 0. With --control the capture has 200 digitisers.
+"""
 # Bug: 1424
 import random
 import struct
