@@ -108,9 +108,10 @@ PYBIND11_MODULE(_native, module) {
       .def("submit", submit, WithoutGil())
       .def(
           "reader",
-          [](const ClusterLocation& cluster, std::string name, bool is_feed, Round first, std::optional<Round> end,
-             bool follow) {
-            const Rounds rounds{first, std::min(end.value_or(kForever), kForever)};
+          [](const ClusterLocation& cluster, std::string name, bool is_feed, std::optional<Round> first,
+             std::optional<Round> end, bool follow) {
+            const Rounds rounds{first ? std::min(*first, kForever) : ClusterReader::kItsStart,
+                                std::min(end.value_or(kForever), kForever)};
             return std::make_unique<ClusterReader>(cluster, std::move(name), is_feed, rounds, follow,
                                                    Unlocked::heed_signals);
           },
@@ -124,6 +125,7 @@ PYBIND11_MODULE(_native, module) {
 
   py::class_<ClusterReader>(module, "Reader")
       .def_property_readonly("frame_bytes", &ClusterReader::frame_bytes)
+      .def_property_readonly("first", &ClusterReader::first)
       .def("next", next_rows);
 
   py::class_<Feeder>(module, "Feeder")

@@ -144,16 +144,16 @@ class Cluster:
         """Feeds rounds `start` and on, and returns the next round once all are acknowledged."""
         return self.open_feed(node, start, run=run).write(frames)
 
-    def follow(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False, run=None):
+    def follow(self, output, start=None, stop=None, *, dtype=np.uint32, feed=False, run=None):
         """Yields (first round, rows) as rounds are saved, through any failure, until `stop` or the run's end."""
         def blocks(first):
             while (rows := reader.next()) is not None:
                 yield first, rows.view(dtype)
                 first += len(rows)
         reader = self._of(run).reader(output, feed, start, stop, True)  # Now, before another run can be submitted.
-        return blocks(start)
+        return blocks(reader.first)
 
-    def read(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False, run=None):
+    def read(self, output, start=None, stop=None, *, dtype=np.uint32, feed=False, run=None):
         """A row for each round. It waits for the rounds before `stop`; with no `stop`, it gives what is saved now."""
         reader = self._of(run).reader(output, feed, start, stop, stop is not None)
         blocks = [np.empty((0, reader.frame_bytes), np.uint8)]

@@ -67,11 +67,19 @@ void share_out_machines(std::vector<RunOptions>& pieces, const Graph& graph, con
   for (RunOptions& piece : pieces) piece.rerun->seats = 0;
 }
 
+// What has been trimmed of the others does not matter.
+Status with_feeds_of(const Graph& graph, Status lender) {
+  std::set<std::string> names;
+  for (const LogSpec& feed : graph.feeds) names.insert(feed.name);
+  std::erase_if(lender.logs, [&](const LogStatus& log) { return log.is_feed && !names.contains(log.name); });
+  return lender;
+}
+
 class Planner {
  public:
   Planner(const Original& original, const Graph& graph, const RerunWish& wish)
       : source_(original.status),
-        lender_(original.feeds),
+        lender_(with_feeds_of(graph, original.feeds)),
         graph_(graph),
         shape_(cut_shape(graph)),
         kept_(source_.kept),
@@ -243,7 +251,7 @@ class Planner {
   }
 
   const Status& source_;
-  const Status& lender_;
+  Status lender_;
   const Graph& graph_;
   CutShape shape_;
   KeptCheckpoints kept_;

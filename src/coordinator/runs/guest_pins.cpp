@@ -36,9 +36,9 @@ Round logged_by(const Plan& host, const Plan& guest, const Progress& progress) {
 }
 
 // Of the checkpoints that the span will be run from, once the guest has got there.
-Round first_cut_due(Rounds span, const Plan& guest, const CutShape& shape) {
+Round first_cut_due(Rounds span, const Plan& guest, const CutShape& shape, Round spare) {
   const StretchId due = (span.first - std::min(span.first, shape.depth())) / guest.stride;
-  return (due - std::min(due, kSpareRecords)) * guest.stride;
+  return (due - std::min(due, spare)) * guest.stride;
 }
 
 }  // namespace
@@ -57,6 +57,13 @@ void release_unpinned_input(const Plan& guest, Plan& host) {
 void hold_pinned_input(Plan& guest, const RunSteering& steering, Plan& host, Position position) {
   if (host.state == RunState::deleted) return;
   release_unpinned_input(guest, host);
+  // The guest's checkpoint before a pin of the host's own may be earlier than the host's.
+  for (auto& [name, pin] : host.pins) {
+    const Rounds shared = pin.span.within({guest.options.guest->from, guest.most_rounds});
+    if (pin.owner || pin.leased || shared.empty() || !guest.has_started()) continue;
+    const Round due = first_cut_due(shared, guest, steering.cuts().shape(), 0);
+    pin.held.first = std::min(pin.held.first, std::max(due, guest.options.guest->cut()));
+  }
   for (auto& [name, pin] : guest.pins) {
     if (pin.leased) continue;  // An export has a lease on the host too.
     const PinOwner owner{guest.run, pin.made, name};
@@ -64,7 +71,7 @@ void hold_pinned_input(Plan& guest, const RunSteering& steering, Plan& host, Pos
     if (pin.input != Pin::Input::held) continue;
 
     // Of rounds that are still to come it holds only those near the span, for the guest may never get there.
-    const Round due = first_cut_due(pin.span, guest, steering.cuts().shape());
+    const Round due = first_cut_due(pin.span, guest, steering.cuts().shape(), kSpareRecords);
     auto found = std::ranges::find_if(host.pins, [&](const auto& each) { return each.second.owner == owner; });
     if (found == host.pins.end()) {
       const Round first = logged_by(host, guest, steering.progress()) >= due ? 0 : due;

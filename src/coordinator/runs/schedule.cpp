@@ -6,6 +6,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kSlack = 100ms;  // So that a machine with a fast clock does not keep pulling it forward.
 constexpr Duration kAgreement = 1s;
+constexpr double kLiveSeconds = 2;  // Input that is no further from UTC is live.
 }  // namespace
 
 std::string why_rate_is_too_low(double rate, Round round) {
@@ -52,6 +53,19 @@ void Schedule::update(const Plan& plan, bool calling_roll, Round furthest) {
   if (const double rate = plan.options.clock.rate; origin_ && rate > 0) {
     const Time latest = now - from_seconds(static_cast<double>(furthest) / rate);
     if (*origin_ > latest + kSlack) origin_ = latest;
+  }
+}
+
+void Schedule::keep_up_with_live_input(Plan& plan, const Graph& graph, const Progress& progress) {
+  if (!start_s_) start_s_.emplace(start_time_of(graph));
+  const bool is_its_own = plan.options.is_original() && !plan.options.guest;
+  if (!*start_s_ || !is_its_own || !plan.under_way() || plan.options.clock.rate != graph.rate) return;
+  const auto start_s = static_cast<double>(**start_s_);
+  if (start_s <= 0 || to_seconds(Duration(plan.origin_unix_ns)) < start_s + 2 * kLiveSeconds) return;
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const double sampled_s = start_s + static_cast<double>(progress.committed(feed)) / graph.rate;
+    if (std::abs(sampled_s - to_seconds(loop_.unix_time())) < kLiveSeconds)
+      plan.origin_unix_ns = Duration(**start_s_ * 1s).count();
   }
 }
 

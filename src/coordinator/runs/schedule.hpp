@@ -4,6 +4,7 @@
 
 #include "cluster/plan.hpp"
 #include "cluster/report.hpp"
+#include "coordinator/facts/progress.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
@@ -20,6 +21,9 @@ class Schedule {
   void hear(const Report& report, const ScheduleReport& told);
   // `furthest` is the latest round that any node is known to have reached.
   void update(const Plan& plan, bool calling_roll, Round furthest);
+  // A schedule begins when its run is submitted or resumed, but the sky does not wait. So once a feed has input that
+  // was sampled just now, by the graph's `start`, rounds become due when they are sampled.
+  void keep_up_with_live_input(Plan& plan, const Graph& graph, const Progress& progress);
   // A guest's is its host's, once their plans agree.
   void follow(const Schedule& host) {
     if (host.date_ns_ == date_ns_) std::tie(origin_, settled_) = std::tie(host.origin_, host.settled_);
@@ -35,6 +39,7 @@ class Schedule {
   Loop& loop_;
   std::int64_t date_ns_;  // The plan's.
   std::optional<Time> origin_;
+  std::optional<std::optional<std::int64_t>> start_s_;  // The graph's, once it has been looked up.
   bool settled_ = false;
   std::map<std::string, Time> by_wall_clock_;  // Of each machine.
 };

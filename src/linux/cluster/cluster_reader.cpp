@@ -25,6 +25,12 @@ ClusterReader::ClusterReader(ClusterLocation cluster, std::string name, bool is_
   open();
 }
 
+Round ClusterReader::start_in(const Plan& plan) const {
+  if (const std::optional<Guest>& guest = plan.options.guest) return is_feed_ ? guest->cut() : guest->from;
+  if (plan.options.is_original() || !plan.has_started()) return 0;
+  return plan.logs[plan.find_log(name_, is_feed_)].trimmed;  // A replay or an import has no retention.
+}
+
 // It keeps to the run that it finds first.
 void ClusterReader::open() {
   if (!unchecked_ && rounds_.first > first_) {
@@ -48,8 +54,7 @@ void ClusterReader::open() {
   const auto turns_to_host = [&](const Plan& plan) {
     const std::optional<Guest>& guest = plan.options.guest;
     const bool is_shared = is_feed_ && guest && guest->follows(name_);
-    if (rounds_.first == kItsStart)
-      first_ = rounds_.first = !guest || is_shared ? 0 : is_feed_ ? guest->cut() : guest->from;
+    if (rounds_.first == kItsStart) first_ = rounds_.first = is_shared ? 0 : start_in(plan);
     if (!is_shared) return false;
     cluster_.run = {guest->host_name, guest->host};
     return true;

@@ -9,17 +9,19 @@ namespace tidelock {
 
 class ClusterReader {
  public:
-  static constexpr Round kItsStart = UINT64_MAX;  // As a first round: 0, or where a guest's outputs begin.
+  static constexpr Round kItsStart = UINT64_MAX;  // As a first round: 0, or where a guest, replay or import begins.
 
   // `pause` runs now and then during any wait, and may throw.
   ClusterReader(
       ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause = [] {});
 
   std::size_t frame_bytes() const { return frame_bytes_; }
+  Round first() const { return first_; }
   // Blocks. Gives nothing at the end.
   std::optional<Frames> next();
 
  private:
+  Round start_in(const Plan& plan) const;
   void open();
   void ask_for_more();
   void await_restart();

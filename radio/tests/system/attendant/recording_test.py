@@ -82,6 +82,8 @@ class Recording(Scratch):
         again = tidelock("vdif", sky, "--from", 450, input=(self.folder / "burst/ant1.vdif").read_bytes())
         self.assertTrue(again == frames[450 * FRAME:1100 * FRAME])
         self.assertEqual([(pin["from"], pin["to"]) for pin in self.cluster.status()["pins"]], [(450, 1100)])
+        tidelock("dump", self.folder / "second", *self.address, *span, "--antennas", "ant1", "--unpin")  # Bug 1320.
+        self.assertEqual([pin["name"] for pin in self.cluster.status()["pins"]], ["dump-450-1100"])
 
         self.cluster.stop()
         eventually(lambda: not self.cluster.status()["problems"])
