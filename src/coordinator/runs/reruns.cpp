@@ -14,12 +14,16 @@ bool borrows_from(const Plan& plan, RunId run) {
   return plan.borrows() && std::ranges::count(plan.options.lenders(), run) > 0;
 }
 
+using Reads = std::function<bool(const LogLayout& feed)>;
+
 // Why the lender's feeds, or else its outputs, cannot give those rounds.
-std::string obstacle(const Plan& lender, bool feeds, Rounds rounds, const std::optional<Guest>& guest = {}) {
+std::string obstacle(const Plan& lender, bool feeds, Rounds rounds, const Reads& reads,
+                     const std::optional<Guest>& guest = {}) {
   if (lender.state == RunState::deleted) return fmt::format("run {} has been deleted", lender.name);
   for (const LogLayout& log : lender.logs) {
     if (log.is_feed != feeds || (log.borrowed && lender.options.guest) || (guest && !guest->follows(log.name)))
       continue;
+    if (feeds && (!log.keeps(rounds) || log.lost.overlaps(rounds)) && !reads(log)) continue;
     if (log.borrowed) return fmt::format("run {} does not have {}", lender.name, log.title());
     if (!log.keeps(rounds))
       return fmt::format("{} starts at round {}: earlier rounds were trimmed", log.title(), log.trimmed);
@@ -37,16 +41,17 @@ std::string other_history(const Plan& borrower, const Plan& feeds) {
       borrower.name, feeds.name);
 }
 
-std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host, Round first) {
+std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host, Round first,
+                     const Reads& reads) {
   if (std::string reason = other_history(source, feeds); !reason.empty()) return reason;
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
   const Rounds input{first, std::min(end, rerun.input_end)};
   if (host != nullptr && feeds.options.guest) {
     if (std::string reason = why_host_is_lost(feeds, *host); !reason.empty()) return reason;
-    if (std::string reason = obstacle(*host, true, input, feeds.options.guest); !reason.empty()) return reason;
+    if (std::string reason = obstacle(*host, true, input, reads, feeds.options.guest); !reason.empty()) return reason;
   }
-  const std::string reason = obstacle(feeds, true, input);
-  return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}) : reason;
+  const std::string reason = obstacle(feeds, true, input, reads);
+  return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}, reads) : reason;
 }
 
 bool has_lenders(const Rerun& rerun, const Ties& ties) {
@@ -72,7 +77,11 @@ const Plan* borrower_of(RunId run, const ClusterMap& map) {
 // A replay needs no output, so where there are no feeds only its checkpoint shows that trimming has overtaken it.
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
   const Plan& source = map.runs.at(rerun.source);
-  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host), rerun.cut());
+  // Another graph may read only the feeds that are left. That is checked once it has been loaded.
+  const auto is_left = [&](const LogLayout& log) { return log.is_feed && log.keeps({rerun.cut(), rerun.cut() + 1}); };
+  const bool may_choose = rerun.blank && !rerun.audit && std::ranges::any_of(map.runs.at(rerun.feeds).logs, is_left);
+  const auto reads = [&](const LogLayout& feed) { return !may_choose || is_left(feed); };
+  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host), rerun.cut(), reads);
       !reason.empty())
     return reason;
   const StretchId id = rerun.cut() / source.stride;
@@ -89,7 +98,11 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
   Round first = rerun.cut();
   for (LogId feed = 0; feed < plan.logs.size() && graph.is_feed(feed) && plan.ended(); ++feed)
     first = std::max(first, plan.logs[feed].trimmed);
-  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host, first); !reason.empty()) return reason;
+  const auto reads = [&](const LogLayout& feed) {
+    return std::ranges::count(graph.feeds, feed.name, &LogSpec::name) > 0;
+  };
+  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host, first, reads); !reason.empty())
+    return reason;
   for (const LogLayout& log : plan.logs) {
     const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;
     const bool is_shared = log.is_feed && ties.host != nullptr && ties.host->find_same_log(log);

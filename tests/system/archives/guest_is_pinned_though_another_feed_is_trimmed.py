@@ -3,7 +3,6 @@
 A recording has two feeds, of which one is further behind than the retention. A guest follows only that one, and none
 of it is trimmed. Its pin is refused, since the other feed is. With --control the other is not ahead."""
 # Bug: 1446
-# Open: always
 import os
 import sys
 
