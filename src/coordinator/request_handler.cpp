@@ -85,9 +85,12 @@ bool RequestHandler::has_closed(const ClusterMap& map) const {
 // Nothing until that is known. Empty if the order is for no run that there is.
 std::optional<std::string> RequestHandler::run_name(const ClusterMap& map) const {
   if (request_.verb == Verb::submit) return request_.name;
-  if (!request_.is_an_order_for_a_run()) return "";
-  if (const Plan* plan = map.find(request_.run)) return plan->name;
-  if (const IndexEntry* entry = state_.index.find(request_.run)) return entry->name;
+  return request_.is_an_order_for_a_run() ? name_of(request_.run, map) : "";
+}
+
+std::optional<std::string> RequestHandler::name_of(RunId run, const ClusterMap& map) const {
+  if (const Plan* plan = map.find(run)) return plan->name;
+  if (const IndexEntry* entry = state_.index.find(run)) return entry->name;
   return state_.index.ready() && map.phase != Phase::recovering ? std::optional<std::string>("") : std::nullopt;
 }
 
@@ -112,7 +115,12 @@ Outcome RequestHandler::try_in_turn(const ClusterMap& map, Proposal& next) {
     return {};
   }
   if (is_overtaken) return kOvertaken;
+  const RunId latest = next.latest;
   Outcome outcome = try_once(map, next);
+  // Commands that name no run go on meaning the one that the operator submitted last.
+  if (request_.verb == Verb::submit && next.latest != latest &&
+      book.is_submitted_after(name_of(latest, next).value_or(""), request_))
+    next.latest = latest;
   if (outcome.kind == Result::pending && !has_been_carried_out(map)) book.note_proposed(request_, now);
   return outcome;
 }

@@ -31,6 +31,7 @@ class RequestHandler {
  private:
   bool has_closed(const ClusterMap& map) const;
   std::optional<std::string> run_name(const ClusterMap& map) const;
+  std::optional<std::string> name_of(RunId run, const ClusterMap& map) const;
   bool has_been_carried_out(const ClusterMap& map) const;
   Outcome try_in_turn(const ClusterMap& map, Proposal& next);
   Outcome try_once(const ClusterMap& map, Proposal& next);

@@ -83,6 +83,8 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     share_room(plan, reports, std::move(claims));
     silences_.update(plan, steering_->graph(), reports, loop_.now());
   }
+  if (has_counts() && plan.has_started())
+    schedule_.keep_up_with_live_input(next, steering_->graph(), steering_->progress());
   keepers_.update(plan, reports);
   read_backs_ = copies_to_read_back(plan, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);

@@ -49,6 +49,13 @@ bool OrderBook::is_overtaken(const Request& order) const {
   return std::ranges::any_of(entries_, [&](const auto& other) { return own->second.undoes(other.second); });
 }
 
+bool OrderBook::is_submitted_after(const std::string& run_name, const Request& order) const {
+  const Rank rank{!order.is_carried_over, order.ticket};
+  return std::ranges::any_of(entries_, [&](const auto& other) {
+    return other.second.verb == Verb::submit && other.second.rank > rank && other.second.run_name == run_name;
+  });
+}
+
 bool OrderBook::may_yet_be_undone(const Request& order, Position map) const {
   const auto own = entries_.find(order.ticket);
   if (own == entries_.end()) return false;

@@ -20,6 +20,8 @@ class OrderBook {
 
   // Whether it would undo a later one.
   bool is_overtaken(const Request& order) const;
+  // Whether that run has been submitted by a later one.
+  bool is_submitted_after(const std::string& run_name, const Request& order) const;
   // Whether an earlier one that would undo it may yet be written.
   bool may_yet_be_undone(const Request& order, Position map) const;
 

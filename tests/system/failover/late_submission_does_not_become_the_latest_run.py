@@ -6,7 +6,6 @@ exits 0. Then the first arrives. The operator feeds, with no `--run`.
 
 Right: dawn has the frames. Seen: they are acknowledged for dusk. With --control the first order never arrives."""
 # Bug: 1488
-# Open: always
 import contextlib
 import os
 import select
