@@ -27,5 +27,4 @@ such a segment while the plan shows a holder down or a round lost or suspect, an
 
 ## What is left
 
-A folder whose label has been lost or damaged gets a new one, under whatever name it is next started with. That and a wrong name
-together would still cost its copies.
+A folder whose label has been lost or damaged counts as a new disk. With a wrong name too, it [used to lose its copies](../bugs/1300-folder-without-a-label-lost-its-copies.md).

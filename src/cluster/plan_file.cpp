@@ -11,7 +11,8 @@ namespace {
 struct Content {
   Buffer cluster;
   Buffer plan;
-  TL_FIELDS(cluster, plan)
+  std::string machine;
+  TL_FIELDS(cluster, plan, machine)
 };
 
 }  // namespace
@@ -30,8 +31,9 @@ std::optional<PlanFileName> PlanFileName::parse(const std::string& name) {
   return file.run != 0 && file.path() == fmt::format("{}/{}", kFolder, name) ? std::optional(file) : std::nullopt;
 }
 
-Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan) {
-  return encode_file(Content{encode(cluster), encode(plan)});
+Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan, DiskId disk) {
+  const auto owner = std::ranges::find(cluster.machines, disk, &Machine::disk);
+  return encode_file(Content{encode(cluster), encode(plan), owner == cluster.machines.end() ? "" : owner->name});
 }
 
 std::optional<PlanFile> decode_plan_file(const Buffer& bytes) {
@@ -40,7 +42,7 @@ std::optional<PlanFile> decode_plan_file(const Buffer& bytes) {
   bool is_earlier = false;
   try {
     is_earlier = format_of_record(content->cluster) == kEarlierRecordFormat;
-    PlanFile file{decode_record(content->cluster), decode<Plan>(content->plan), is_earlier};
+    PlanFile file{decode_record(content->cluster), decode<Plan>(content->plan), is_earlier, content->machine};
     file.plan.machines = file.cluster.machines;
     check_plan(file.plan);
     return file;

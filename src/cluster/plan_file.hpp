@@ -34,9 +34,10 @@ struct PlanFile {
   ClusterRecord cluster;  // When the file was written.
   Plan plan;
   bool is_of_earlier_format = false;
+  std::string machine;  // Whose folder it was written to, if that was noted.
 };
 
-Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan);
+Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan, DiskId disk = 0);
 // Nothing if it is damaged. Throws Failure if it is of another format.
 std::optional<PlanFile> decode_plan_file(const Buffer& bytes);
 

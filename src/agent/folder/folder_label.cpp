@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/plan_file.hpp"
 #include "core/checked_file.hpp"
 
 namespace tidelock {
@@ -46,6 +47,22 @@ void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& labe
   }));
 }
 
+// Without its label, a folder's plans say whose rounds it has. Another machine would delete them as none of its own.
+void check_plans_are_for(const std::string& machine, std::vector<FileInfo> files, Disk& disk, Lifetime& life,
+                         const Task& done) {
+  std::optional<PlanFileName> name;
+  const auto has_files = [&] { return name && !disk.list(run_folder(name->run)).empty(); };
+  for (; !files.empty() && !has_files(); files.pop_back()) name = PlanFileName::parse(files.back().name);
+  if (!has_files()) return done();
+  disk.read(name.value().path(), 0, kMaxMessageBytes,
+            life.guard([machine, files = std::move(files), &disk, &life, done](const Buffer& bytes) {
+              const std::optional<PlanFile> file = decode_plan_file(bytes);
+              if (!file || file->machine.empty()) return check_plans_are_for(machine, files, disk, life, done);
+              check_is_for(machine, {.machine = file->machine});
+              done();
+            }));
+}
+
 }  // namespace
 
 // Other formats may have it only once.
@@ -69,7 +86,10 @@ void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& li
       }));
     }
     if (std::ranges::equal(file.view(), encode_label(label).view())) return done(label.disk);
-    write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
+    const Task write = [&loop, &disk, &life, label, done] {
+      write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
+    };
+    found ? write() : check_plans_are_for(fresh.machine, disk.list(PlanFileName::kFolder), disk, life, write);
   }));
 }
 

@@ -240,7 +240,7 @@ void PlanFiles::save(const Plan& plan, OpenRun& open) {
     on_saved(plan, durable);
     on_change();
   });
-  disk_.replace(name.path(), encode_plan_file(map_, plan), life_.guard([=, this](DiskResult result) mutable {
+  disk_.replace(name.path(), encode_plan_file(map_, plan, id_), life_.guard([=, this](DiskResult result) mutable {
     if (result == DiskResult::ok) supersede_others(name);
     if (name.deleted) to_free_.insert(name.run);  // Also from a full disk, or there might never be room to say so.
     note(result == DiskResult::ok);
