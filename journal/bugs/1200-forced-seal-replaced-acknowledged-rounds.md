@@ -20,4 +20,4 @@ Nor would one bound for all disks: a member that is present may have shards beyo
 **Cost.** A field in the plan. After a forced seal, a disk that returns with rounds that were never acknowledged makes a fork too, or closes a feed that has not been fed since.
 Nothing tells those from rounds that were. Ends that an earlier release guessed stay final.
 
-**Test.** `AGuessedEnd` in tests/sim/recovery/guessed_ends_test.cpp, and tests/system/recovery/rounds_given_up_by_a_seal_return_as_a_fork.py.
+**Test.** `AForcedSeal` in tests/sim/recovery/guessed_ends_test.cpp, and tests/system/recovery/rounds_given_up_by_a_seal_return_as_a_fork.py.

@@ -176,8 +176,9 @@ struct LogLayout {
   std::optional<Round> trimmed_under;  // The retention that last moved `trimmed`, if that was noted.
   // Another history has trimmed these, and a longer retention asks for them. They stay as far as the disks have them.
   RoundSet reprieved;
+  RoundSet found;  // Those of them that have since had all their copies. To miss them now is a loss.
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
-            borrowed, epoch_ends, end_is_guessed, last_written, returned, trimmed_under, reprieved)
+            borrowed, epoch_ends, end_is_guessed, last_written, returned, trimmed_under, reprieved, found)
   bool operator==(const LogLayout&) const = default;
 
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.

@@ -42,8 +42,11 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
         pressing_repairs[holder.machine].push_back({log, segment.epoch, holder.shard});
     }
   }
-  if (LogLayout& layout = plan_.logs[log]; !layout.reprieved.empty() && survey.is_full() && !plan_.unproven)
-    layout.reprieved.remove(segment.rounds.within({layout.trimmed, kForever}));  // To miss them now would be a loss.
+  if (LogLayout& layout = plan_.logs[log]; !layout.reprieved.empty() && survey.is_full() && !plan_.unproven) {
+    layout.reprieved.remove(segment.rounds.within({layout.trimmed, kForever}));  // They are kept without it.
+    layout.found.add(kept);
+    layout.found = layout.found.within(layout.reprieved);
+  }
   note_losses(log, segment.rounds, survey);
   // Rounds that are computed again come to the head first.
   const Tail& tail = plan_.logs[log].tail;
@@ -164,7 +167,7 @@ void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey
   if (!layout.is_feed && !reports_.all_in()) return;  // Some machine may have a checkpoint to compute them from.
   RoundSet trimmed_elsewhere = missing.within(layout.suspect);
   trimmed_elsewhere.add(missing.within(layout.lost));
-  trimmed_elsewhere = trimmed_elsewhere.within(layout.reprieved);
+  trimmed_elsewhere = layout.found.missing(trimmed_elsewhere.within(layout.reprieved));
   for (const auto& [name, pin] : plan_.pins) trimmed_elsewhere.remove(pin.held);
   layout.end_reprieve(trimmed_elsewhere);
   for (RoundSet* each : {&missing, &layout.lost}) each->remove(trimmed_elsewhere);

@@ -7,7 +7,7 @@ namespace {
 using testing::ElementsAre;
 using testing::StartsWith;
 
-struct AGuessedEnd : Histories {
+struct AForcedSeal : Histories {
   const Group early{"m0", "m2", "m4"};
   const Group late{"m1", "m3", "m5"};
   const std::string common = frames({0, kCommon}, 'c');
@@ -46,7 +46,7 @@ struct AGuessedEnd : Histories {
   }
 };
 
-TEST_F(AGuessedEnd, LeavesAForkIfTheRunWasFedOtherRounds) {
+TEST_F(AForcedSeal, LeavesAForkIfTheRunWasFedOtherRounds) {
   seal_without_late_machines();
   feed_others();
   leave_on(all());
@@ -55,14 +55,14 @@ TEST_F(AGuessedEnd, LeavesAForkIfTheRunWasFedOtherRounds) {
   expect_to_go_on(second);
 }
 
-TEST_F(AGuessedEnd, LeavesAForkIfTheDisksReturnOneByOne) {
+TEST_F(AForcedSeal, LeavesAForkIfTheDisksReturnOneByOne) {
   seal_without_late_machines();
   feed_others();
   for (const std::string& name : late) cluster.machine(name).start(), world.run_for(15s);
   expect_both();
 }
 
-TEST_F(AGuessedEnd, LeavesAForkIfEtcdIsLostAgain) {
+TEST_F(AForcedSeal, LeavesAForkIfEtcdIsLostAgain) {
   seal_without_late_machines();
   feed_others();
   restart_with({}, all());
@@ -70,7 +70,7 @@ TEST_F(AGuessedEnd, LeavesAForkIfEtcdIsLostAgain) {
   expect_both();
 }
 
-TEST_F(AGuessedEnd, DoesNotOverruleARecoveryThatSealedTheEpochLater) {
+TEST_F(AForcedSeal, DoesNotOverruleARecoveryThatSealedTheEpochLater) {
   seal_without_late_machines();
   feed_others();
   restart_with({}, late);
@@ -82,7 +82,7 @@ TEST_F(AGuessedEnd, DoesNotOverruleARecoveryThatSealedTheEpochLater) {
   expect_both();
 }
 
-TEST_F(AGuessedEnd, IsUndoneIfTheRunWasFedNothingElse) {
+TEST_F(AForcedSeal, IsUndoneIfTheRunWasFedNothingElse) {
   seal_without_late_machines();
   leave_on(all());
   world.run_for(20s);
@@ -91,7 +91,7 @@ TEST_F(AGuessedEnd, IsUndoneIfTheRunWasFedNothingElse) {
   expect_to_go_on(first);
 }
 
-TEST_F(AGuessedEnd, CanBeGuessedAgainIfOnlyOneDiskReturns) {
+TEST_F(AForcedSeal, CanBeGuessedAgainIfOnlyOneDiskReturns) {
   seal_without_late_machines();
   cluster.machine("m1").start();
   world.run_for(20s);
@@ -100,7 +100,7 @@ TEST_F(AGuessedEnd, CanBeGuessedAgainIfOnlyOneDiskReturns) {
   EXPECT_TRUE(feed({600, 700}));
 }
 
-TEST_F(AGuessedEnd, LeavesAForkIfItsMachinesWereOnlyCutOff) {
+TEST_F(AForcedSeal, LeavesAForkIfItsMachinesWereOnlyCutOff) {
   move_to_late_machines();
   const auto feeder = client();
   world.run_for(1s);

@@ -88,6 +88,27 @@ TEST_P(AMissedOrder, KeepsItsRoundsThoughTheOtherHistoryHasTrimmedThem) {
 INSTANTIATE_TEST_SUITE_P(PinFedAndEmptied, AMissedOrder,
                          testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
 
+// The west has trimmed beyond the end of the east's output, which a pin keeps. Bug 1302.
+TEST_F(Wings, OutputThatIsMadeAgainAfterAnotherHistoryHasTrimmedItHasTheSameBytes) {
+  do_without_a_feed();
+  options = {.clock = {Pacing::greedy, 100}, .retain = 300, .machines = 6, .stride = 100};
+  cluster.add_machines(6);
+  resume();
+  snapshot = world.etcd().snapshot();
+  leave_on(east);
+  constexpr Rounds kSpan{1000, 2400};
+  pin(kSpan);
+  world.run_for(12s);
+  ASSERT_LT(status().logs[0].committed, kSpan.end);
+  turn_to_the_west();
+  ASSERT_TRUE(world.run_until([&] { return log(0).trimmed > kSpan.end; }, world.now() + 60s));
+  meet();
+  world.run_for(30s);
+  const std::string right = output_for(frames({0, kSpan.end}, 'c')).substr(kSpan.first * kFrameBytes);
+  const std::vector<std::string> found = read_each(0, kSpan);
+  EXPECT_TRUE(std::ranges::count(found, right) > 0) << testing::PrintToString(names());
+}
+
 // The west's retention is longer than the run's first, but would not have kept what the east went on to trim.
 TEST_F(Wings, ATrimGivesWayOnlyToALongerRetentionThanItWasMadeUnder) {
   do_without_a_feed();
@@ -176,6 +197,22 @@ TEST_F(ALateRetention, HidesNoLaterLossOfRoundsThatWereFound) {
   }
   meet();
   EXPECT_THAT(read(kFeed, {900, 901}), testing::HasSubstr("lost every copy"));
+}
+
+// Bug 1301.
+TEST_F(ALateRetention, HidesNoLaterLossOfRoundsThatWereFoundBeforeAGap) {
+  give_it_to({"m3"});
+  meet();
+  world.run_for(30s);
+  ASSERT_EQ(read(kFeed, {0, kCommon}), frames({0, kCommon}, 'c'));
+  cut_all_power();
+  for (SimMachine& each : cluster.machines()) {
+    Drive::Image disk = each.computer().drive().snapshot();
+    std::erase_if(disk, [](const auto& file) { return begins_at(file.first, 0); });
+    each.computer().drive().restore(disk);
+  }
+  meet();
+  EXPECT_THAT(read(kFeed, {0, 1}), testing::HasSubstr("lost every copy"));
 }
 
 TEST_F(ALateRetention, HidesNoLossOfPinnedRounds) {
