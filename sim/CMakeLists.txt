@@ -25,5 +25,7 @@ add_test(NAME simulator_keeps_them_with_sources_and_senders COMMAND tidelock_sim
 set_tests_properties(simulator_keeps_them_with_sources_and_senders PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_them_with_guests COMMAND tidelock_sim --guests --seeds 100 --jobs 2)
 set_tests_properties(simulator_keeps_them_with_guests PROPERTIES LABELS script PROCESSORS 2)
+add_test(NAME simulator_keeps_both_histories_of_a_host COMMAND tidelock_sim --split --seeds 100 --jobs 2)
+set_tests_properties(simulator_keeps_both_histories_of_a_host PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_takes_no_sound_node_back COMMAND tidelock_sim --confined --seeds 100 --jobs 2)
 set_tests_properties(simulator_takes_no_sound_node_back PROPERTIES LABELS script PROCESSORS 2)

@@ -9,6 +9,7 @@
 #include "cli/command_line.hpp"
 #include "confined/trial.hpp"
 #include "core/codec.hpp"
+#include "guests/split_trial.hpp"
 #include "guests/trial.hpp"
 #include "operators/trial.hpp"
 
@@ -27,6 +28,7 @@ struct Options {
   bool sources = false;
   bool racks = false;
   bool guests = false;
+  bool split = false;
   bool confined = false;
   bool verbose = false;
 };
@@ -48,6 +50,7 @@ struct Board {
 // What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
   if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose).violation;
+  if (options.split) return run_split_trial(seed, tally, options.verbose).violation;
   if (options.guests) return run_guests_trial(seed, tally, options.verbose).violation;
   if (options.confined) return run_confined_trial(seed, tally, options.verbose).violation;
   if (options.sources) return run_sources_trial(seed, tally, options.verbose).violation;
@@ -118,6 +121,7 @@ int main(int argc, char** argv) {
   app.add_flag("--sources", options.sources, "Have the cluster start sources, and senders draw heads");
   app.add_flag("--racks", options.racks, "Put the machines of every seed in racks, which fail as a whole");
   app.add_flag("--guests", options.guests, "Run a recording, and guests that follow its feeds");
+  app.add_flag("--split", options.split, "Give a recording and its guests two histories, which then meet");
   app.add_flag("--confined", options.confined, "Strike a wide graph in fair weather; no sound node may go back");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);

@@ -18,6 +18,7 @@ Marking the end as provisional, as a recovery does, would not have been enough: 
 Nor would one bound for all disks: a member that is present may have shards beyond the end, which nobody can decode yet.
 
 **Cost.** A field in the plan. After a forced seal, a disk that returns with rounds that were never acknowledged makes a fork too, or closes a feed that has not been fed since.
+The whole run, with its other feeds, then waits until that feed has been sealed again, which may take a second `--accept-loss`.
 Nothing tells those from rounds that were. Ends that an earlier release guessed stay final.
 
 **Test.** `AForcedSeal` in tests/sim/recovery/guessed_ends_test.cpp, and tests/system/recovery/rounds_given_up_by_a_seal_return_as_a_fork.py.

@@ -48,7 +48,7 @@ So a file is begun again, with shorter frames, when a gap does not fit. The size
 
 ## What is left
 
-An archive begins at round 0 or at a checkpoint, so that of a guest which began later lacks its first stretch. Two versions of a guest are not both kept after a split recovery, as those of its host are.
+An archive begins at round 0 or at a checkpoint, so that of a guest which began later lacks its first stretch. Two versions of a guest were at first not both kept: [bug 1202](../bugs/1202-guest-lost-saved-output-in-a-fork.md).
 A head takes a guest's reading for its own graph's, as it does a client's. So a host whose graph is behind its guest may have to read its feed back from the shards.
 The simulator does not give a host two histories. It catches all six bugs that are planted for guests, each within the first 60 seeds.
 

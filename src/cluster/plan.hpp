@@ -12,6 +12,7 @@
 #include "cluster/guest.hpp"
 #include "cluster/hangs.hpp"
 #include "cluster/history.hpp"
+#include "cluster/lineage.hpp"
 #include "cluster/peaks.hpp"
 #include "cluster/rerun.hpp"
 #include "core/source.hpp"
@@ -147,12 +148,14 @@ struct Plan : Directory {
   std::vector<Round> passed;                  // By part: no later than `cuts`, and the new cells' readers are past it.
   std::set<NodeId> displaced;                 // A fault sent them from home, and they return only if that gains.
   bool host_was_rescheduled = false;          // Of a guest, whose schedule is its host's.
+  HostLineage as_host;
+  GuestLineage as_guest;
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled)
+            source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -165,6 +168,7 @@ struct Plan : Directory {
   Position stamp_at(Position position) const { return {position.sequence, position.term ^ run}; }
   Position stamp() const { return stamp_at(version); }
   Position last_served() const { return unproven ? served : stamp(); }
+  Sequence unexplained_switch() const { return as_host.unexplained_switch.value_or(switched_at); }
   bool has_started() const { return !placement.empty(); }
   bool has_had_one_schedule() const {
     return !host_was_rescheduled && (submission == run || (submission == kept_schedule && submission != 0));

@@ -241,6 +241,12 @@ void fence(Plan& plan, Sequence at) {
   }
 }
 
+void note_switch(Plan& plan, const Plan& older, Sequence at) {
+  plan.as_host.unexplained_switch = std::max(plan.unexplained_switch(), older.unexplained_switch());
+  plan.as_host.rivals.insert(older.as_host.rivals.begin(), older.as_host.rivals.end());
+  plan.switched_at = at;
+}
+
 Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   const bool is_foreign = cluster.is_established && file.cluster.id != cluster.id;
   std::vector<MachineId> ids;
@@ -311,10 +317,11 @@ bool extend_feeds(Plan& plan, const Plan& version, Sequence at) {
   if (!plan.unproven || !plan.seen.includes(version.last_served()) || version.logs.size() != plan.logs.size())
     return false;
   Plan extended = plan;
-  for (LogId feed = 0; feed < plan.logs.size() && plan.logs[feed].is_feed; ++feed) {
-    if (!has_feed_beyond(version, plan, feed)) continue;
+  for (LogId feed = 0; feed < plan.logs.size(); ++feed) {
+    if (!has_input_beyond(version, plan, feed)) continue;
+    if (!plan.logs[feed].is_feed) return false;
     const auto end = plan.logs[feed].epoch_ends.find(version.logs[feed].tail.epoch);
-    if (has_feed_beyond(plan, version, feed) || (end != plan.logs[feed].epoch_ends.end() && end->second.is_foreign))
+    if (has_input_beyond(plan, version, feed) || (end != plan.logs[feed].epoch_ends.end() && end->second.is_foreign))
       return false;
     leave_behind(extended.logs[feed] = version.logs[feed], plan.logs[feed], version.seen, plan.most_rounds);
   }
@@ -345,7 +352,11 @@ void absorb(Plan& plan, Plan other, Sequence at) {
       }
       const Versions& seen = !takes_theirs ? plan.seen : was_cut_short ? kNothing : other.seen;
       leave_behind(plan.logs[log], other.logs[log], seen, plan.most_rounds);
+      if (plan.options.guest && !plan.logs[log].is_feed && other.logs[log].tail.state != TailState::idle &&
+          other.logs[log].tail.epoch != plan.logs[log].tail.epoch)
+        plan.as_guest.foreign_tails[log].insert(other.logs[log].tail.epoch);
     }
+    if (!plan.seen.includes(other.stamp())) plan.as_host.rivals.merge(other.as_host.rivals);
     plan.unproven ? absorb_housekeeping(plan, other) : absorb_trims_of_outputs(plan, other);
   }
   plan.least_epoch_number = std::max(plan.least_epoch_number, other.least_epoch_number);
@@ -378,7 +389,7 @@ std::optional<Plan> joined(const Plan& plan, const Plan& version, Relation relat
     fence(merged, at);
     fence(older, at);
     std::tie(merged.run, merged.name, merged.forked_from) = std::tie(older.run, older.name, older.forked_from);
-    merged.switched_at = version.seen.includes(older.served) ? older.switched_at : at;
+    note_switch(merged, older, version.seen.includes(older.served) ? older.switched_at : at);
     absorb(merged, std::move(older), at);
   }
   if (!stands_in_for(merged, version, plan) || !stands_in_for(merged, plan, version)) return std::nullopt;
@@ -455,6 +466,11 @@ void overrule(Plan& plan, const Plan& fork) {
       log.epoch_ends.at(segment.epoch).heard = 0;
       log.epoch_ends.at(segment.epoch).guessed_from.clear();
     }
+  }
+  std::erase_if(plan.as_guest.cuts, [&](const InputCut& cut) { return !fork.seen.includes(cut.noted_in); });
+  for (auto& [output, epochs] : plan.as_guest.foreign_tails) {
+    if (output < fork.logs.size())
+      std::erase_if(epochs, [&log = fork.logs[output]](Epoch epoch) { return log.has_epoch(epoch); });
   }
   plan.seen.add(fork.seen);
 }

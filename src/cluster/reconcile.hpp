@@ -12,6 +12,9 @@ namespace tidelock {
 // Closes the plan's tails and halts its nodes. It stays so until its end is proven; see coordinator/logs/proof.hpp.
 void fence(Plan& plan, Sequence at);
 
+// Notes in `plan` that it has taken the place of `older`, which is of another history.
+void note_switch(Plan& plan, const Plan& older, Sequence at);
+
 // The file's plan with its machines numbered as in `cluster`, to which those that it lacks are added as unheard.
 Plan renumbered(const PlanFile& file, ClusterRecord& cluster);
 

@@ -85,12 +85,27 @@ std::optional<Segment> last_shared_segment(const LogLayout& ours, const LogLayou
   return std::nullopt;
 }
 
-// Where the last epoch that both have ends in either.
-Round last_common_round(const LogLayout& ours, const LogLayout& theirs) {
-  const std::optional<Segment> shared = last_shared_segment(ours, theirs);
-  if (!shared) return 0;
-  const Segment* same = theirs.find_segment(shared->epoch);
-  return std::min(shared->rounds.end, same != nullptr ? same->rounds.end : kForever);
+Round first_cut_since(const Plan& version, const Plan& guest, LogId log) {
+  Round first = kForever;
+  for (const InputCut& cut : guest.as_guest.cuts) {
+    if (!version.seen.includes(cut.noted_in) && log < cut.ends.size()) first = std::min(first, cut.ends[log]);
+  }
+  return first;
+}
+
+bool guests_output_is_beyond(const Plan& one, const Plan& other, LogId output) {
+  const LogLayout& ours = one.logs[output];
+  const LogLayout& theirs = other.logs[output];
+  const RoundSet own = ours.kept({last_common_round(ours, theirs), ours.written_end()});
+  if (own.empty()) return false;
+  const auto foreign = other.as_guest.foreign_tails.find(output);
+  const bool is_foreign = foreign != other.as_guest.foreign_tails.end() && foreign->second.contains(ours.tail.epoch);
+  // If the other has trimmed the whole epoch away, nothing shows where it ended that.
+  const RoundSet wanted = own.within(theirs.kept({0, kForever}));
+  if ((theirs.has_epoch(ours.tail.epoch) ? own : wanted).end() > first_cut_since(one, other, output)) return true;
+  if (other.seen.includes(one.last_served())) return is_foreign && !wanted.empty();
+  return !wanted.empty() || (ours.last_written && !other.seen.includes(ours.last_written->in)) ||
+         (ours.is_tail_written() && !other.seen.includes(ours.tail.opened.in));
 }
 
 // A machine may have run nodes on epochs that began after its plan was saved, so every later end counts.
@@ -123,8 +138,9 @@ EpochStart last_fed(const Plan& plan) {
   EpochStart last;
   const auto note = [&](const EpochStart& start) { last = std::ranges::max(last, start, {}, &EpochStart::at); };
   for (const LogLayout& log : plan.logs) {
-    if (log.is_feed && log.last_written) note(*log.last_written);
-    if (log.is_feed && log.is_tail_written()) note(log.tail.opened);
+    if (!log.is_feed && !plan.options.guest) continue;
+    if (log.last_written) note(*log.last_written);
+    if (log.is_tail_written()) note(log.tail.opened);
   }
   return last;
 }
@@ -155,16 +171,17 @@ void note_own_version(Plan& plan) {
   plan.seen.last.merge(kept.last);
 }
 
-bool has_feed_beyond(const Plan& one, const Plan& other, LogId feed) {
-  return tail_is_beyond(one, other, feed) ||
-         (!other.seen.includes(one.stamp()) && has_sealed_later(one.logs[feed], other.logs[feed])) ||
-         (!other.seen.includes(one.last_served()) && segments_are_beyond(one, other, feed));
+bool has_input_beyond(const Plan& one, const Plan& other, LogId log) {
+  if (!one.logs[log].is_feed) return one.options.guest && guests_output_is_beyond(one, other, log);
+  return tail_is_beyond(one, other, log) ||
+         (!other.seen.includes(one.stamp()) && has_sealed_later(one.logs[log], other.logs[log])) ||
+         (!other.seen.includes(one.last_served()) && segments_are_beyond(one, other, log));
 }
 
 bool has_input_beyond(const Plan& one, const Plan& other) {
   if (one.logs.size() != other.logs.size()) return !other.seen.includes(one.last_served()) && other.logs.empty();
-  for (LogId feed = 0; feed < one.logs.size() && one.logs[feed].is_feed; ++feed) {
-    if (has_feed_beyond(one, other, feed)) return true;
+  for (LogId log = 0; log < one.logs.size(); ++log) {
+    if (has_input_beyond(one, other, log)) return true;
   }
   return false;
 }
@@ -242,12 +259,23 @@ bool has_cut_off(const LogLayout& now, const LogLayout& before, Round told) {
   return told > (sealed != nullptr ? sealed->rounds.end : std::max(tail.first, now.trimmed));
 }
 
+Round last_common_round(const LogLayout& ours, const LogLayout& theirs) {
+  const std::optional<Segment> shared = last_shared_segment(ours, theirs);
+  if (!shared) return 0;
+  const Segment* same = theirs.find_segment(shared->epoch);
+  return std::min(shared->rounds.end, same != nullptr ? same->rounds.end : kForever);
+}
+
 std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan) {
   return by_feed(version, plan, last_common_round);
 }
 
 std::vector<Round> common_input(const Plan& version, const Plan& plan) {
-  return by_feed(version, plan, plan.seen.includes(version.last_served()) ? first_end_since : last_common_round);
+  std::vector<Round> ends =
+      by_feed(version, plan, plan.seen.includes(version.last_served()) ? first_end_since : last_common_round);
+  for (LogId feed = 0; feed < ends.size(); ++feed)
+    ends[feed] = std::min(ends[feed], first_cut_since(version, plan, feed));
+  return ends;
 }
 
 std::vector<Round> common_input_told(const Plan& version, const Plan& plan) {

@@ -13,10 +13,11 @@ namespace tidelock {
 // Adds the plan's version to those that it has seen. Old terms are forgotten, but none that the plan still names.
 void note_own_version(Plan& plan);
 
-// Whether `one` has input that `other` cannot give. A tail counts as far as its `seen_end`.
+// Whether `one` has input that `other` cannot give. A tail counts as far as its `seen_end`. A guest's outputs count as
+// input, where they may come from another history of its host.
 bool has_input_beyond(const Plan& one, const Plan& other);
-// The same, of one feed.
-bool has_feed_beyond(const Plan& one, const Plan& other, LogId feed);
+// The same, of one log.
+bool has_input_beyond(const Plan& one, const Plan& other, LogId log);
 
 // The round from which `other` would have kept the log, had it known of `one`'s retention. kForever if that would have
 // changed nothing.
@@ -49,7 +50,9 @@ bool covers(const Plan& plan, const Plan& version);
 // Whether the log has since ended the epoch that was its tail, short of what a reader was given of that.
 bool has_cut_off(const LogLayout& now, const LogLayout& before, Round told);
 
-// By feed: up to which round the two name the same epochs.
+// Where the last epoch that both have ends in either.
+Round last_common_round(const LogLayout& ours, const LogLayout& theirs);
+// The same, by feed.
 std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan);
 // By feed: up to which round anything that was computed under `version` had the plan's input. kForever if all of it.
 std::vector<Round> common_input(const Plan& version, const Plan& plan);

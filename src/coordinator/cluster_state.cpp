@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "coordinator/logs/catch_up.hpp"
+#include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/status/describe.hpp"
 
@@ -85,9 +86,8 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   }
   if (const std::optional<Guest>& guest = plan.options.guest) {
     ties.host = in_force(guest->host);
-    for (const auto& [run, other] : map.runs) {
-      if (other.forked_from == guest->host) ties.forks_of_host.push_back(&other);
-    }
+    ties.closes_feeds |= awaits_fork_check(plan, map);
+    ties.next = map.history.next();
     const OpenRun* host = find(guest->host);
     if (host != nullptr) ties.host_schedule = &host->schedule();
     if (host != nullptr && host->steering() != nullptr) ties.host_progress = &host->steering()->progress();

@@ -1,4 +1,4 @@
-// Compares the input of a fork with that of the run that it has left.
+// Compares the input of a fork with that of the run that it has left. Of a guest, it compares the outputs too.
 //
 // Two histories often have the same bytes under different epochs, since an antenna sends again whatever it has had no
 // word on. Plans cannot show that. A fork that turns out to have nothing of its own is deleted, and raises no alarm.
@@ -12,10 +12,12 @@ namespace tidelock {
 
 class ForkCheck {
  public:
-  ForkCheck(Loop& loop, Network& network) : loop_(loop), network_(network) {}
+  ForkCheck(Loop& loop, Network& network) : loop_(loop), network_(network), advanced_at_(loop.now()) {}
 
   // Call it in every step. True once the run has every round that the fork has, with the same bytes.
   bool is_redundant(const Plan& fork, const Plan& run, const Progress& of_run);
+  // It has found a difference, or has long been unable to compare anything.
+  bool is_stuck() const;
 
  private:
   void compare_next();
@@ -24,11 +26,13 @@ class ForkCheck {
   Network& network_;
   Directory fork_;  // The readers refer to these.
   Directory run_;
-  std::vector<Rounds> left_;  // By feed, once both have it all.
-  LogId feed_ = 0;
+  std::vector<Rounds> left_;  // By log, once both have it all.
+  LogId log_ = 0;
   std::optional<LogReader> fork_reader_;
   std::optional<LogReader> run_reader_;
   bool is_same_ = false;
+  bool differs_ = false;
+  Time advanced_at_;
   Lifetime life_;
 };
 

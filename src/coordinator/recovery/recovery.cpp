@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include "cluster/reconcile.hpp"
 #include "cluster/versions.hpp"
+#include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/run_requests.hpp"
 
 namespace tidelock {
@@ -219,6 +220,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   }
   note_holdings(map, next);
   check_forks(map, next, runs);
+  hold_guests(map, next);
 
   const Plan* latest = map.find(next.latest);  // A machine that was absent may have brought its tombstone.
   if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
@@ -241,6 +243,7 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     const bool is_settled = next.runs.at(run) == fork && next.runs.at(origin.run).fenced_at == origin.fenced_at &&
                             next.runs.at(origin.run).state != RunState::deleted;
     if (parent == nullptr || !check.is_redundant(fork, origin, parent->progress()) || !is_settled) continue;
+    next.runs.at(origin.run).as_host.rivals.erase(run);
     // Its pins are the run's too, unless somebody has made one for it.
     Plan& doomed = next.runs.at(run);
     std::erase_if(doomed.pins, [&](const auto& pin) {
@@ -254,6 +257,23 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     if (remove(doomed, next, loop_.unix_time()).empty()) continue;
     doomed.pins = fork.pins;
     next.runs.at(origin.run) = std::move(heir);
+  }
+}
+
+// A guest waits while a fork of its host may yet turn out to have the same input.
+void Recovery::hold_guests(const ClusterMap& map, Proposal& next) {
+  for (auto& [run, plan] : next.runs) {
+    for (auto& [fork, rival] : plan.as_host.rivals) {
+      if (!rival.is_being_compared) continue;
+      const IndexEntry* entry = index_.find(fork);
+      const bool is_gone = entry == nullptr ? !next.runs.contains(fork) && map.phase == Phase::normal
+                                            : entry->state == RunState::deleted || entry->submitted_at != 0;
+      const bool is_elsewhere = map.runs.contains(fork) && map.runs.at(fork).forked_from != run;
+      if (is_gone || is_elsewhere || (fork_checks_.contains(fork) && fork_checks_.at(fork).is_stuck()))
+        rival.is_being_compared = false;
+      if (rival.is_being_compared && entry != nullptr) working_set_.need(fork);
+    }
+    if (!plan.unproven && awaits_fork_check(plan, next)) fence(plan, next.sequence() + 1);
   }
 }
 
@@ -444,7 +464,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   if (heir == kin.end() && takes_the_name(version, *inquiry_->file, with_progress(plan, runs))) {
     Plan lesser = std::exchange(plan, version);
     fence(plan, next.sequence() + 1);
-    std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);
+    plan.name = lesser.name;
+    note_switch(plan, lesser, plan.fenced_at);
     std::tie(plan.generation, plan.cuts) =
         std::max(std::pair(plan.generation, plan.cuts), {lesser.generation, lesser.cuts});
     absorb_orders_of_fork(plan, lesser);
@@ -453,7 +474,9 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
     return add_fork(std::move(lesser), next);
   }
   if (plan.state != RunState::deleted) absorb_orders_of_fork(plan, version);
-  if (heir == kin.end()) add_fork(version, next);
+  if (heir == kin.end()) return add_fork(version, next);
+  if (plan.state != RunState::deleted && has_input_beyond(version, plan))
+    plan.as_host.rivals[*heir].seen.add(version.seen);
 }
 
 // What was deleted as a fork is deleted under the run's own id too, which is all that a late disk knows it by. Says
@@ -501,6 +524,8 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
   if (next.disks_missing_since(plan.served.sequence) < 2) keep_ended_outputs(version, inquiry_->seen_ends, plan);
   const Sequence at = next.sequence() + 1;
   Plan present = with_progress(plan, runs);
+  if (plan.options.guest) note_output_ends(version, next);
+  if (plan.options.guest && plan.unproven) note_output_ends(present, next);
   Relation relation = relation_of(version, present);
   if (relation == Relation::forked)
     return plan.unproven && extend_feeds(present, version, at) && (plan = present, true);
@@ -550,8 +575,10 @@ void Recovery::add_fork(Plan version, Proposal& next) const {
   // If it has been forked before, on disks that have yet to be heard, it is given the same id again.
   RunId run = version.run ^ (last_fed_in(version).term << kFamilyBits);
   while (run == 0 || index_.find(run) != nullptr || next.runs.contains(run)) run += RunId{1} << kFamilyBits;
+  Plan& left = next.runs.at(version.run);
+  if (left.state != RunState::deleted && (has_input_beyond(version, left) || has_unknown_tail(version, left)))
+    left.as_host.rivals[run] = {version.seen};
   fence(version, next.sequence() + 1);
-  const Plan& left = next.runs.at(version.run);
   if (left.state != RunState::deleted || contradicts(version, left.erased))
     version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   add_run(as_fork(std::move(version), run), next);

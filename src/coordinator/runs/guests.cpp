@@ -19,10 +19,47 @@ void for_each_shared_feed(const Plan& plan, const Plan& host, const auto& visit)
   }
 }
 
-// Nothing says which version's rounds the guest has read, so it goes on with neither.
-bool has_changed_history(const Plan& plan, const Ties& ties) {
-  const auto left_since = [&](const Plan* fork) { return fork->seen.includes(plan.lender_stamp); };
-  return ties.host->switched_at > plan.lender_stamp.sequence || std::ranges::any_of(ties.forks_of_host, left_since);
+// Nothing says which version's rounds the guest has read, so it can go on only if they are the same.
+bool has_rival(const Plan& plan, const Plan& host, bool is_being_compared) {
+  return std::ranges::any_of(host.as_host.rivals, [&](const auto& fork) {
+    return fork.second.is_being_compared == is_being_compared && fork.second.seen.includes(plan.lender_stamp);
+  });
+}
+
+// `ends` is by feed. The oldest cut is folded into the next, of which no version knows that does not know of it.
+void note_cut(Plan& plan, const Graph& graph, std::vector<Round> ends, Position now) {
+  constexpr std::size_t kMostCuts = 8;
+  const std::vector<Round> by_node = rounds_from_input(graph, ends);
+  while (ends.size() < plan.logs.size()) ends.push_back(by_node[graph.log(ends.size()).node]);
+  std::vector<InputCut>& cuts = plan.as_guest.cuts;
+  cuts.push_back({plan.stamp_at(now), std::move(ends)});
+  if (cuts.size() <= kMostCuts) return;
+  for (LogId log = 0; log < std::min(cuts[0].ends.size(), cuts[1].ends.size()); ++log)
+    cuts[1].ends[log] = std::min(cuts[0].ends[log], cuts[1].ends[log]);
+  cuts.erase(cuts.begin());
+}
+
+// Says whether an operator has ended a feed short of what the guest has read.
+bool follow_ends(Plan& plan, const Graph& graph, const Plan& host, const Progress& progress, Position now) {
+  std::map<LogId, Epoch> last_ends;
+  std::vector<Round> ends(graph.feeds.size(), kForever);
+  bool is_cut_short = false;
+  for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
+    const std::map<Epoch, EpochEnd>& all = host.logs[theirs].epoch_ends;
+    const std::optional<std::map<LogId, Epoch>>& noted = plan.as_guest.last_ends;
+    if (noted && noted->contains(log)) last_ends[log] = noted->at(log);
+    for (auto end = last_ends.contains(log) ? all.upper_bound(last_ends[log]) : all.begin(); end != all.end(); ++end) {
+      if (end->second.is_foreign) continue;
+      last_ends[log] = end->first;
+      if (!noted) continue;
+      ends[log] = std::min(ends[log], end->second.round);
+      const Round read = progress.furthest[graph.log(log).node];
+      is_cut_short |= !end->second.guessed_from.empty() && read > std::max(end->second.round, plan.logs[log].trimmed);
+    }
+  });
+  plan.as_guest.last_ends = std::move(last_ends);
+  if (std::ranges::any_of(ends, [](Round end) { return end != kForever; })) note_cut(plan, graph, std::move(ends), now);
+  return is_cut_short;
 }
 
 void follow_schedule(Plan& plan, const Plan& host) {
@@ -67,9 +104,15 @@ std::string why_guest_is_refused(const RunOptions& options, const Plan& host, bo
 std::string why_host_is_lost(const Plan& plan, const Plan& host) {
   const std::string& name = plan.options.guest->host_name;
   if (host.state == RunState::deleted) return fmt::format("run {} has been deleted", name);
-  if (host.seen.includes(plan.lender_stamp) || (host.unproven && plan.lender_stamp != kNoVersion)) return {};
+  const bool may_be_known = (host.unproven && plan.lender_stamp != kNoVersion) || has_rival(plan, host, true);
+  if ((host.seen.includes(plan.lender_stamp) || may_be_known) && !has_rival(plan, host, false)) return {};
   return fmt::format("since a recovery, run {} may have other input than run {} has read; see `tidelock runs`", name,
                      plan.name);
+}
+
+bool awaits_fork_check(const Plan& plan, const ClusterMap& map) {
+  const Plan* host = plan.options.guest ? map.find(plan.options.guest->host) : nullptr;
+  return host != nullptr && has_rival(plan, *host, true);
 }
 
 void share_feeds(Plan& plan, const Graph& graph, const CutShape& shape) {
@@ -86,7 +129,8 @@ void follow_host(Plan& plan, const Graph& graph, const Ties& ties, Progress& pro
   if (ties.host == nullptr) return;
   const Plan& host = *ties.host;
   const Rounds span{plan.options.guest->cut(), plan.most_rounds};
-  bool is_astray = has_changed_history(plan, ties);
+  bool is_astray =
+      follow_ends(plan, graph, host, progress, ties.next) || host.unexplained_switch() > plan.lender_stamp.sequence;
   follow_schedule(plan, host);
   for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
     follow_trimming(plan.logs[log], host.logs[theirs], span);

@@ -13,6 +13,9 @@ const Plan* guest_of(RunId host, const ClusterMap& map);
 std::string why_guest_is_refused(const RunOptions& options, const Plan& host, bool is_resumed);
 std::string why_host_is_lost(const Plan& plan, const Plan& host);
 
+// Whether its host has a fork that has yet to be compared with it, and whose input the guest may have read.
+bool awaits_fork_check(const Plan& plan, const ClusterMap& map);
+
 // Makes the logs of a guest that has just started begin where it does.
 void share_feeds(Plan& plan, const Graph& graph, const CutShape& shape);
 // Gives the guest its host's schedule, and notes which rounds of the shared feeds there still are. So its checkpoints

@@ -21,7 +21,7 @@ namespace tidelock {
 // How other runs bear on one.
 struct Ties {
   RoundSet held;              // Its rounds that pins and re-runs need.
-  bool closes_feeds = false;  // A disk has come back with more of them.
+  bool closes_feeds = false;  // A disk has come back with more of them, or with a fork of a guest's host.
   bool may_trim = true;
   std::set<LogId> stale_feeds;  // A guest's former machine may be reading their present epochs.
   // For a re-run, once its lenders are being steered.
@@ -33,7 +33,7 @@ struct Ties {
   const Plan* host = nullptr;
   const Progress* host_progress = nullptr;
   const Schedule* host_schedule = nullptr;
-  std::vector<const Plan*> forks_of_host;
+  Position next;  // Of the change that is being made.
 };
 
 class RunSteering {

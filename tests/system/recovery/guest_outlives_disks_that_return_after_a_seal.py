@@ -7,7 +7,6 @@ machines return. etcd loses nothing, and nobody runs `recover`.
 Right: the guest goes on with its host. Seen: it fails with "since a recovery, run g may have other input", and cannot
 be resumed, though the fork deletes itself for having the same bytes. With --control the machines stay off."""
 # Bug: 1486
-# Open: always
 import os
 import signal
 import subprocess

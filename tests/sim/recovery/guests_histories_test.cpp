@@ -1,0 +1,167 @@
+// A host whose history forks, and what becomes of its guest. Bugs 1202 and 1271.
+#include "client/guest_planner.hpp"
+#include "support/histories.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::ElementsAre;
+
+struct AGuestsHost : Histories {
+  const Group early{"m0", "m2", "m4"};
+  const Group late{"m1", "m3", "m5"};
+  const Graph sky =
+      parse_graph("node = [{ name = 'dish', stage = 'input', frame = 16 }]", "sky.toml", cluster.workload().catalog);
+
+  static std::string input(char voice, Round end) { return frames({0, kCommon}, 'c') + frames({kCommon, end}, voice); }
+  Status status_of(const std::string& name) { return cluster.ask({.run = id_of(name)}, 10s).value(); }
+  void resume_host() { ASSERT_TRUE(cluster.submit(sky, {.clock = options.clock}, 20s, "sky")); }
+
+  void feed_host(Rounds rounds, char voice) {
+    chosen = {"sky"};
+    ASSERT_TRUE(feed(rounds, frames(rounds, voice)));
+    world.run_for(10s);
+  }
+
+  void SetUp() override {
+    cluster.add_machines(6);
+    world.run_for(2s);
+    resume_host();
+    world.run_for(1s);
+    options.guest = plan_guest(graph, cluster.map().runs.at(id_of("sky")), sky);
+    resume();
+    feed_host({0, kCommon}, 'c');
+  }
+
+  void seal_host_if_closed() {
+    world.run_for(10s);
+    const RunId host = id_of("sky");
+    const Tail tail = cluster.map().runs.at(host).logs[kFeed].tail;
+    if (tail.state == TailState::open) return;
+    ASSERT_TRUE(cluster.ask({.verb = Verb::seal, .run = host, .log = kFeed, .epoch = tail.epoch}, 10s));
+    world.run_for(3s);
+  }
+
+  void meet() {
+    leave_on(all());
+    if (cluster.map().phase == Phase::suspended) recover(6);
+    world.run_for(40s);
+  }
+
+  // Of every version of the guest, as far as its input went.
+  std::set<std::string> outputs() {
+    std::set<std::string> found;
+    for (const std::string& name : names()) {
+      chosen = {name};
+      if (!name.starts_with("pair")) continue;
+      const std::string output = read(kOutput, {0, kForever});
+      found.insert(output.substr(0, output.size() / kFrameBytes / 100 * 100 * kFrameBytes));
+    }
+    return found;
+  }
+
+  void expect_guest_to_go_on(Round from) {
+    EXPECT_THAT(names(), ElementsAre("pair", "sky"));
+    EXPECT_EQ(status_of("pair").failure, "");
+    feed_host({from, from + 100}, 'a');
+    EXPECT_TRUE(outputs() == std::set{output_for(input('a', from + 100))});
+  }
+};
+
+enum class Taken : std::uint8_t { before_the_move, after_the_move, with_host_stopped, with_both_stopped };
+
+// The late machines go on alone, and then the early ones, from a snapshot of etcd.
+struct AGuestsHostForks : AGuestsHost, testing::WithParamInterface<Taken> {
+  void split(char second_voice, Round second_end) {
+    if (GetParam() != Taken::before_the_move) leave_on(late), world.run_for(10s);
+    if (GetParam() >= Taken::with_host_stopped) {
+      leave_on(all());
+      world.run_for(20s);
+      if (GetParam() == Taken::with_both_stopped) order(Verb::stop, "pair");
+      order(Verb::stop, "sky");
+      world.run_for(5s);
+    }
+    const Etcd::Image snapshot = world.etcd().snapshot();
+    const auto go_on_with = [&](char voice, Round end) {
+      if (GetParam() >= Taken::with_host_stopped) resume_host();
+      if (GetParam() == Taken::with_both_stopped) resume();
+      seal_host_if_closed();
+      feed_host({kCommon, end}, voice);
+      ASSERT_GE(status_of("pair").logs[kOutput].committed, end);
+    };
+    leave_on(late);
+    go_on_with('a', 600);
+    restart_with(snapshot, early);
+    go_on_with(second_voice, second_end);
+  }
+
+  void expect_both(Round second_end) {
+    const std::set wanted{output_for(input('a', 600)), output_for(input('b', second_end))};
+    EXPECT_TRUE(outputs() == wanted) << testing::PrintToString(names());
+    EXPECT_THAT(status_of("pair").failure, testing::HasSubstr("other input"));
+  }
+};
+
+TEST_P(AGuestsHostForks, AndBothOutputsAreKept) {
+  split('b', 700);
+  meet();
+  expect_both(700);
+}
+
+TEST_P(AGuestsHostForks, AndBothOutputsAreKeptThoughEtcdIsLostAgain) {
+  split('b', 500);
+  restart_with({}, all());
+  meet();
+  expect_both(500);
+}
+
+TEST_P(AGuestsHostForks, AndBothOutputsAreKeptThoughTheDisksReturnOneByOne) {
+  split('b', 700);
+  for (const std::string& name : late) {
+    cluster.machine(name).start();
+    world.run_for(5s);
+    if (cluster.map().phase == Phase::suspended) recover(4);
+    world.run_for(25s);
+  }
+  expect_both(700);
+}
+
+TEST_P(AGuestsHostForks, ButTheGuestGoesOnIfTheBytesAreTheSame) {
+  split('a', 700);
+  meet();
+  expect_guest_to_go_on(700);
+}
+
+INSTANTIATE_TEST_SUITE_P(Snapshot, AGuestsHostForks,
+                         testing::Values(Taken::before_the_move, Taken::after_the_move, Taken::with_host_stopped,
+                                         Taken::with_both_stopped));
+
+// Bug 1486.
+TEST_F(AGuestsHost, WhoseForcedSealIsUndoneKeepsItsGuest) {
+  leave_on(late);
+  world.run_for(10s);
+  const Etcd::Image snapshot = world.etcd().snapshot();
+  feed_host({kCommon, 600}, 'a');
+  restart_with(snapshot, early);
+  seal_host_if_closed();
+  ASSERT_EQ(status_of("sky").logs[kFeed].committed, kCommon);
+  meet();
+  expect_guest_to_go_on(600);
+}
+
+TEST_F(AGuestsHost, ThatWasServedFromABackupAndLostNothingKeepsItsGuest) {
+  cut_all_power();
+  const Etcd::Image etcd = world.etcd().snapshot();
+  Drive& drive = cluster.machine("m0").computer().drive();
+  const Drive::Image backup = drive.snapshot();
+  leave_on(all());
+  feed_host({kCommon, 600}, 'a');
+  cut_all_power();
+  drive.restore(backup);
+  restart_with(etcd, {"m0"});
+  meet();
+  expect_guest_to_go_on(600);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
