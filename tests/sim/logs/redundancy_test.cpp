@@ -98,7 +98,8 @@ TEST_F(Redundancy, AMachineThatHasBeenReleasedTakesNoWorkUntilItIsPutBack) {
   ASSERT_TRUE(feed({0, 100}));
   set_standing("m1", Standing::drained);
   const Time deadline = world.now() + 20s;
-  while (!cluster.ask({.machine = "m1"}, 10s).value().machines[1].is_released) ASSERT_LT(world.now(), deadline);
+  const MachineId id = cluster.map().find_machine("m1");
+  while (!cluster.ask({.machine = "m1"}, 10s).value().machines[id].is_released) ASSERT_LT(world.now(), deadline);
   cluster.machine("m2").computer().cut_power();
   world.run_for(2s);
   EXPECT_FALSE(feed({100, 200}));
