@@ -61,6 +61,33 @@ Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, con
   return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
 
+bool follows_from_a_plugin(const Graph& graph, LogId log) {
+  std::set<NodeId> seen;
+  for (std::vector<NodeId> left{graph.log(log).node}; !left.empty();) {
+    const NodeSpec& node = graph.nodes[left.back()];
+    left.pop_back();
+    if (node.from_plugin) return true;
+    for (const LinkId link : node.inputs) {
+      if (seen.insert(graph.links[link].from).second) left.push_back(graph.links[link].from);
+    }
+  }
+  return false;
+}
+
+// A user's stage may give other bytes the second time. Nothing could show that while the saved ones are away, and the
+// new copies would take their place for good.
+RoundSet awaited_originals(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log) {
+  const auto is_away = [&](const Holder& holder) {
+    return !plan.machines[holder.machine].up && reports.cluster().standing(holder.machine) != Standing::forgotten;
+  };
+  RoundSet awaited;
+  for (const Segment& segment : plan.logs[log].sealed) {
+    if (std::ranges::any_of(segment.holders, is_away)) awaited.add(segment.rounds);
+  }
+  awaited.remove(plan.logs[log].recompute);  // Every holder has been seen to lack those.
+  return !awaited.empty() && follows_from_a_plugin(graph, log) ? awaited : RoundSet{};
+}
+
 bool feeds_are_known(const Plan& plan) {
   return std::ranges::all_of(plan.logs, [](const LogLayout& log) {
     return !log.is_feed || log.tail.is_final() || log.tail.state == TailState::open;
@@ -81,7 +108,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   std::set<PartId> astray;  // Its present replay cannot reach what is wanted.
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
     LogLayout& layout = plan.logs[log];
-    const RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
+    RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
+    if (!missing.empty()) missing.remove(awaited_originals(plan, *graph_, reports, log));
     if (missing.empty()) missing_since_.erase(log);
     if (missing.empty() && layout.recompute.empty() && layout.owed_end == 0 && !layout.catching_up()) continue;
 

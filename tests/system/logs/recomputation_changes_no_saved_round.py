@@ -7,7 +7,6 @@ output are switched off, of seven, and come back with their disks intact.
 
 Right: no read gives other bytes, and in the end the saved ones are there. With --control the stage is deterministic."""
 # Bug: 1400
-# Open: always
 import subprocess
 import sys
 
