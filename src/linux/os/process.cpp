@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 
 namespace tidelock {
 namespace {
@@ -89,6 +90,22 @@ pid_t spawn(const ProcessOptions& options) {
   throw Failure(fmt::format("cannot {}: {}", action, error_text(error)));
 }
 
+// The first character of that field of the process's status, or `otherwise` if it cannot be read.
+char status_field(pid_t pid, std::string_view name, char otherwise) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(name)) return line[name.size()];
+  }
+  return otherwise;
+}
+
+// Its stops and its death are then told to the tracer. We hear of the death only when that has taken note.
+bool is_traced(pid_t pid) { return status_field(pid, "TracerPid:\t", '0') != '0'; }
+
+void collect_later(EventLoop& loop, pid_t pid) {
+  if (waitpid(pid, nullptr, WNOHANG) == 0) loop.after(1s, [&loop, pid] { collect_later(loop, pid); });
+}
+
 }  // namespace
 
 std::string self_exe() {
@@ -102,13 +119,11 @@ std::string ExitStatus::text() const {
 }
 
 Process::Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit)
-    : pid_(spawn(options)), own_group_(options.own_group), cleans_up_(options.cleans_up) {
+    : loop_(loop), pid_(spawn(options)), own_group_(options.own_group), cleans_up_(options.cleans_up) {
   try {
     pidfd_ = Fd(static_cast<int>(or_fail(syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
-    watch_ = loop.watch(pidfd_.get(), EPOLLIN, [this, on_exit = std::move(on_exit)](std::uint32_t) {
-      const ExitStatus status = reap();
-      if (on_exit) on_exit(status);
-    });
+    watch_ = loop.watch(pidfd_.get(), EPOLLIN,
+                        [this, on_exit = std::move(on_exit)](std::uint32_t) { report_exit(on_exit); });
   } catch (const Failure&) {
     reap();
     throw;
@@ -116,12 +131,29 @@ Process::Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit)
 }
 
 Process::~Process() {
-  if (running_) reap();
+  if (!running_) return;
+  if (is_traced(pid_)) {
+    end_with_group();
+    collect_later(loop_, pid_);
+  } else {
+    reap();
+  }
+}
+
+void Process::report_exit(const OnExit& on_exit) {
+  if (is_traced(pid_)) {
+    loop_.after(10ms, life_.guard([this, on_exit] { report_exit(on_exit); }));
+    watch_ = {};
+    return;
+  }
+  const ExitStatus status = reap();
+  if (on_exit) on_exit(status);
 }
 
 bool Process::frozen() const {
-  siginfo_t info{};
-  return running_ && waitid(P_PID, pid_, &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
+  if (!running_) return false;
+  const char state = status_field(pid_, "State:\t", 'R');
+  return state == 'T' || state == 't' || (state == 'Z' && is_traced(pid_));
 }
 
 void Process::signal(int number) const {
@@ -133,10 +165,14 @@ void Process::end() const {
   if (cleans_up_) signal(SIGCONT);
 }
 
-ExitStatus Process::reap() {
-  // Until it is waited for, no other process or group can have its number.
+// Until it is waited for, no other process or group can have its number.
+void Process::end_with_group() const {
   end();
   if (own_group_) kill(-pid_, SIGKILL);
+}
+
+ExitStatus Process::reap() {
+  end_with_group();
   int status = 0;
   while (waitpid(pid_, &status, 0) < 0 && errno == EINTR) {
   }

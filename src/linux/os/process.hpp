@@ -43,25 +43,30 @@ class Process {
   // Throws Failure if the program cannot be started. `on_exit` runs on the loop, and may destroy this.
   Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit);
   // Kills it and waits for it, with no callback. To end many, signal them all first, so that they die side by side.
+  // One that a debugger holds is killed, and not waited for.
   ~Process();
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
   pid_t pid() const { return pid_; }
   bool running() const { return running_; }
-  bool frozen() const;  // Stopped by a signal.
+  bool frozen() const;  // Stopped by a signal, or by a debugger.
   void signal(int number) const;
   void end() const;  // Without waiting for it.
 
  private:
+  void report_exit(const OnExit& on_exit);
+  void end_with_group() const;
   ExitStatus reap();
 
+  EventLoop& loop_;
   pid_t pid_;
   bool own_group_;
   bool cleans_up_;
   bool running_ = true;
   Fd pidfd_;
   Watch watch_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

@@ -9,7 +9,6 @@ Right: each time the node is replaced, and its machine stays up. Seen: in the fi
 no problem in status. In the second the agent hangs, so its whole machine is down. With --control the node gets a plain
 SIGSTOP."""
 # Bug: 1404
-# Open: always
 import ctypes
 import os
 import signal
