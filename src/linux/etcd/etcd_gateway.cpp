@@ -122,7 +122,11 @@ EtcdGateway::EtcdGateway(EtcdAccess access) : access_(std::move(access)) {
 
 // TLS says goodbye on sockets that may be shut, so it is done on a thread that blocks SIGPIPE.
 EtcdGateway::~EtcdGateway() {
-  start_thread("etcd", [this] { sessions_.clear(); });
+  try {
+    start_thread("etcd", [this] { sessions_.clear(); });
+  } catch (const std::system_error&) {  // The process may have no more threads.
+    sessions_.clear();
+  }
 }
 
 EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string& body, Deadline deadline) {

@@ -33,16 +33,13 @@ Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
 void release_later(MappedRegion* region) {
   std::unique_ptr<MappedRegion> owned(region);
   if (region->bytes().size() < kLeastSlowBytes) return;
-  try {
-    start_thread("region-release", [last = std::shared_ptr(std::move(owned))] {
-      std::this_thread::sleep_for(kReleasePause);
-      // The loops cannot map memory during one such call.
-      for (std::size_t at = 0; at + kHugePageBytes <= last->bytes().size(); at += kHugePageBytes)
-        madvise(&last->bytes()[at], kHugePageBytes, MADV_DONTNEED);
-    }).detach();
-  } catch (const std::exception& error) {
-    spdlog::warn("a region is released at once: {}", error.what());
-  }
+  const bool is_put_off = start_detached("region-release", [last = std::shared_ptr(std::move(owned))] {
+    std::this_thread::sleep_for(kReleasePause);
+    // The loops cannot map memory during one such call.
+    for (std::size_t at = 0; at + kHugePageBytes <= last->bytes().size(); at += kHugePageBytes)
+      madvise(&last->bytes()[at], kHugePageBytes, MADV_DONTNEED);
+  });
+  if (!is_put_off) spdlog::warn("a region is released at once, for want of a thread");
 }
 
 }  // namespace
@@ -76,11 +73,11 @@ RegionPtr LinuxHost::make_region(std::size_t bytes, bool crowded) {
   // On a busy host this can take a second, and an agent that is silent for so long is taken for dead.
   const auto done = std::make_shared<std::promise<void>>();
   const std::future<void> finished = done->get_future();
-  start_thread("huge-pages", [region, done] {
+  const bool has_begun = start_detached("huge-pages", [region, done] {
     region->use_huge_pages();
     done->set_value();
-  }).detach();
-  finished.wait_for(100ms);
+  });
+  if (has_begun) finished.wait_for(100ms);  // Otherwise small pages will do.
   return region;
 }
 

@@ -33,8 +33,8 @@ void release(const Mapping* mapping) { delete mapping; }
 
 // The kernel takes tens of milliseconds to free a large snapshot, which an agent's loop cannot spare.
 void release_aside(const Mapping* mapping) {
-  if (mapping->bytes().size() < 8 * kMiB) return release(mapping);
-  start_thread("release", [mapping] { release(mapping); }).detach();
+  if (mapping->bytes().size() < 8 * kMiB || !start_detached("release", [mapping] { release(mapping); }))
+    release(mapping);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <system_error>
 
 namespace tidelock {
 
@@ -16,6 +17,15 @@ std::jthread start_thread(const char* name, Task body) {
     pthread_setname_np(pthread_self(), name);
     body();
   });
+}
+
+bool start_detached(const char* name, Task body) {
+  try {
+    start_thread(name, std::move(body)).detach();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 }  // namespace tidelock

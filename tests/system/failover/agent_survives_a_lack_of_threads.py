@@ -6,7 +6,6 @@ left. Nothing of the run has to be started.
 
 Right: the agent lives on. Seen: it aborts with std::system_error. With --control the state has 4 MB."""
 # Bug: 1406
-# Open: always
 import os
 import random
 import subprocess
