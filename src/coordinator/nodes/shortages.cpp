@@ -6,6 +6,7 @@ namespace tidelock {
 namespace {
 constexpr int kFirstTries = 12;  // About one a second.
 constexpr int kLaterTries = 2;
+constexpr Generation kMostStarts = 3;
 constexpr Generation kLongestGap = 3;
 constexpr Duration kRest = 30s;
 constexpr int kMostDoublings = 6;
@@ -19,9 +20,37 @@ Round round_of(const std::string& shortage) {
 
 }  // namespace
 
+// Each of the run's first generations keeps off all the machines that were short in the earlier ones.
+void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time now) {
+  if (plan.ended() || plan.generation > failed_starts_ + 1) {
+    failed_starts_ = 0;
+    return short_at_start_.clear();
+  }
+  std::string last;
+  bool has_given_up = false;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.current(id);
+    // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
+    if (report == nullptr || report->shortage.empty() || std::ranges::count(plan.placement, id) == 0) continue;
+    has_given_up |= report->broken == plan.generation;
+    if (report->broken == plan.generation || plan.halted || round_of(report->shortage) > 0) continue;
+    failed_starts_ = plan.generation;
+    short_at_start_.insert(id);
+    last = "machine " + plan.machines[id].name + ": " + report->shortage;
+  }
+  if (failed_starts_ >= kMostStarts || short_at_start_.size() >= reports.workers()) hopeless_ = last;
+  // An agent waits a moment before it gives a generation up. By then the others have said what they lack.
+  if (!has_given_up || failed_starts_ != plan.generation) return;
+  for (const MachineId id : short_at_start_) {
+    shunned_until_[id] = now + kRest;
+    records_[id].times_shunned = 1;
+  }
+}
+
 void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
   std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
   hopeless_.clear();
+  follow_start(plan, reports, now);
   const auto before = std::exchange(since_, {plan.orders, plan.cuts});
   if (before.first != plan.orders || plan.cuts.empty()) lacked_on_.clear();
   // Other parts may move on, ahead of that node or behind it.

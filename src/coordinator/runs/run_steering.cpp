@@ -324,15 +324,8 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     const RunReport* report = reports.latest(id);
     // Until it has seen that the run has failed, it tells of that same failure.
     if (report == nullptr || (plan.failed() && reports.current(id) == nullptr)) continue;
-    // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
-    const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
     if (report->broken == plan.generation) plan.end_cells(id, report->sound_cells);
-    if (!report->failure.empty() && report->submission == plan.submission) {
-      plan.fail(report->failure);
-    } else if (!report->shortage.empty() && !is_idle && plan.generation == 1 && !plan.halted) {
-      // A graph that cannot even start does not fit. A shortage that comes later may pass, or be got round.
-      plan.fail("machine " + plan.machines[id].name + ": " + report->shortage);
-    }
+    if (!report->failure.empty() && report->submission == plan.submission) plan.fail(report->failure);
   }
 }
 

@@ -318,11 +318,32 @@ TEST_F(Failover, ADrainEndsTheWaitForAMachineThatIsShortOfMemory) {
 
 TEST_F(Failover, AGraphThatCannotStartForWantOfMemoryFails) {
   cluster.add_machines(3);
-  computer(1).short_of_memory = true;
+  for (const std::size_t index : {0, 1, 2}) computer(index).short_of_memory = true;
   cluster.submit(parse_graph(kPair, "pair.toml", cluster.workload().catalog), {.machines = 3});
-  world.run_for(500ms);
+  world.run_for(1500ms);  // A second for the first placement.
   EXPECT_EQ(cluster.plan().state, RunState::failed);
-  EXPECT_EQ(cluster.plan().failure, "machine m1: out of memory");
+  EXPECT_EQ(cluster.plan().failure, "machine m0: out of memory");
+}
+
+TEST_F(Failover, AGraphThatFitsNowhereDoesNotTourALargeCluster) {
+  cluster.add_machines(12);
+  for (SimMachine& machine : cluster.machines()) machine.computer().short_of_memory = true;
+  cluster.submit(parse_graph(kPair, "pair.toml", cluster.workload().catalog), {.machines = 12});
+  world.run_for(2500ms);
+  EXPECT_EQ(cluster.plan().state, RunState::failed);
+  EXPECT_THAT(cluster.plan().failure, HasSubstr("out of memory"));
+}
+
+TEST_F(Failover, AGraphStartsOnTheOneMachineThatIsNotShortOfMemory) {
+  cluster.add_machines(3);
+  for (const std::size_t index : {1, 2}) computer(index).short_of_memory = true;
+  cluster.submit(parse_graph(kPair, "pair.toml", cluster.workload().catalog), {.clock = {.rate = 1000}, .machines = 3});
+  world.run_for(5s);
+  ASSERT_EQ(cluster.plan().state, RunState::running);
+  expect_on_schedule();
+  world.run_for(45s);  // Its nodes have tried their homes again.
+  ASSERT_EQ(cluster.plan().state, RunState::running);
+  expect_on_schedule();
 }
 
 TEST_F(Failover, GoesOnThoughSomebodyHasDeletedTheTermsKeyFromEtcd) {

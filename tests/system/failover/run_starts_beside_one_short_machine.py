@@ -7,7 +7,6 @@ One of three machines can start no more processes, and a graph of two small node
 Right: it runs on the other two. Seen: it fails at once. With --control the shortage begins after the start, and the
 node there is killed."""
 # Bug: 1407
-# Open: always
 import os
 import random
 import signal
