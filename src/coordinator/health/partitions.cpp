@@ -8,6 +8,9 @@ namespace {
 // When a partition heals, complaints outlive it until the next ping.
 Duration stale_complaint(const Roll& roll) { return 1s + grace_for_peers(roll.size()) / 2; }
 
+// Complaints that overload causes come and go. One that has stood this many times as long is of a partition.
+constexpr int kLastingComplaint = 4;
+
 bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
   return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
     return log.tail.is_being_sealed() && log.tail.ensemble.includes(machine);
@@ -57,7 +60,10 @@ void Partitions::gather(const ClusterRecord& cluster, const Roll& roll, Time now
 void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   gather(map, roll, now);
   std::map<MachineId, int> partitions_of;
+  std::map<MachineId, std::vector<MachineId>> peers_of;
   for (const auto& [partition, since] : since_) {
+    peers_of[partition.first].push_back(partition.second);
+    peers_of[partition.second].push_back(partition.first);
     if (now - since >= stale_complaint(roll)) ++partitions_of[partition.first], ++partitions_of[partition.second];
   }
   // One that is in several partitions is their likely cause. One that is down already costs nothing to keep down, and
@@ -76,16 +82,30 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
                       machine.name == map.coordinator.name, awaited, !mending, nodes);
   };
 
+  std::vector<std::pair<decltype(worth(0)), MachineId>> ranking;
+  ranking.reserve(peers_of.size());
+  for (const auto& [id, peers] : peers_of) ranking.emplace_back(worth(id), id);
+  std::ranges::sort(ranking, std::greater{});
+
+  // The worthiest stays, and all that it cannot reach go. So none goes for the sake of one that goes too, and of two
+  // groups that have lost each other, one is left whole.
+  const auto age = [&](MachineId one, MachineId other) { return now - since_.at(std::minmax(one, other)); };
+  std::set<MachineId> kept;
   std::map<MachineId, MachineId> set_aside;  // Each with one that it is cut off from.
   const std::size_t heard = roll.present();
-  for (const auto& [partition, since] : since_) {
-    auto [aside, kept] = partition;
-    if (set_aside.contains(aside) || set_aside.contains(kept) || heard - set_aside.size() <= 2) continue;
-    if (worth(kept) < worth(aside)) std::swap(aside, kept);
-    if (!map.machines[aside].up || now - since >= stale_complaint(roll)) set_aside[aside] = kept;
+  for (const auto& [value, id] : ranking) {
+    if (set_aside.contains(id)) continue;
+    kept.insert(id);
+    for (const MachineId peer : peers_of.at(id)) {
+      if (kept.contains(peer) || heard - set_aside.size() <= 2) continue;
+      if (!map.machines[peer].up || age(id, peer) >= stale_complaint(roll)) set_aside.try_emplace(peer, id);
+    }
   }
-  // So many complaints are more likely to mean overload, which fewer machines would only make worse.
-  const bool is_overload = set_aside.size() > std::max<std::size_t>(2, heard / 3);
+  // So many new complaints may mean overload, which fewer machines would only make worse.
+  const std::size_t sudden = std::ranges::count_if(set_aside, [&](const auto& pair) {
+    return map.machines[pair.first].up && age(pair.first, pair.second) < kLastingComplaint * stale_complaint(roll);
+  });
+  const bool is_overload = sudden > std::max<std::size_t>(2, heard / 3);
   for (const auto& [id, peer] : set_aside) {
     if (!is_overload || !map.machines[id].up) roll.exclude(id, {Exclusion::Cause::cut_off, peer});
   }
