@@ -32,7 +32,9 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   bool is_loading = false;
   for (const Holder& holder : segment.holders) {
     const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
-    all_answered &= copy != nullptr;
+    const bool is_gone =
+        !plan.machines[holder.machine].up && reports.cluster().standing(holder.machine) == Standing::forgotten;
+    all_answered &= copy != nullptr || is_gone;
     is_loading |= copy == nullptr && plan.machines[holder.machine].up;
     if (copy != nullptr) coverage.add(holder.shard, *copy);
     if (reports.is_leaving(holder.machine) || !is_wanted_kind(holder)) continue;
