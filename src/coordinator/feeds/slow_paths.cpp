@@ -110,9 +110,13 @@ std::set<MachineId> SlowPaths::update(const Plan& plan, const RunReports& report
       const Time moved_at = now - feed.blamed_head_at < kMoveMemory ? now : feed.moved_at;
       feed = {.head = tail.head(), .committed = holding->committed, .committed_at = now, .moved_at = moved_at};
     }
-    feed.charge(*holding, way_to_head(*holding) + way_to_quorum(tail, reports) >= kLongWay, rate, now);
+    const bool is_slow = way_to_head(*holding) + way_to_quorum(tail, reports) >= kLongWay;
+    feed.charge(*holding, is_slow, rate, now);
     majority += feed.lost.is_telling() ? -1 : now - feed.advanced_at < kLongestStumble ? 1 : 0;
-    if (feed.lost.is_too_much()) behind.push_back(holding);
+    // A slow way's pauses grow ever longer, so the one that makes it too much is not waited out.
+    LostTime by_now = feed.lost;
+    if (is_slow && holding->has_writers) by_now.note(now - feed.committed_at, 0, true);
+    if (by_now.is_too_much()) behind.push_back(holding);
   }
   if (behind.empty() || majority <= 0) return {};
   const double usual_trip_us = usual_round_trip_us(plan, reports);
