@@ -38,6 +38,8 @@ std::size_t copies_wanted(const Plan& plan, const RunReports& reports) {
 // Trimming is what frees room, so it waits for more copies than there is room for only if input is at stake.
 std::size_t copies_to_trim(const Plan& plan, const RunReports& reports, bool has_feed, std::size_t late) {
   std::size_t copies = usual_copies(plan, reports);
+  // With nothing trimmed it still outlasts the losses that input is acknowledged for, or they would mean round 0.
+  if (plan.options.is_original()) copies = std::max(copies, Code::least_machines(true, reports.in_service()));
   // As a log goes on without its slowest member, if no other machine can stand in.
   if (trims_input(plan) && copies > 2 && reports.roomy_seats().with(Keepers::most_in_a_rack(copies)) < copies + late)
     --copies;

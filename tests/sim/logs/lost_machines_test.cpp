@@ -25,5 +25,19 @@ TEST_F(LostMachines, OneThatIsForgottenIsNotAwaitedBeforeARoundIsCalledLost) {
   EXPECT_TRUE(log(kFeed).lost.covers({0, 1}));
 }
 
+struct AnyPartner : Histories, testing::WithParamInterface<const char*> {};
+
+// Bug: 1261
+TEST_P(AnyPartner, MayBeLostWithANodesMachineAndLeaveACheckpoint) {
+  start(6, options);
+  trickle({0, 4000});
+  for (const char* name : {"m2", GetParam()}) cluster.machine(name).computer().cut_power();
+  world.run_for(10s);
+  ASSERT_GT(cluster.plan().generation, 1);
+  EXPECT_GT(cluster.plan().cuts.at(0), 2000);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfSix, AnyPartner, testing::Values("m0", "m1", "m3", "m4", "m5"));
+
 }  // namespace
 }  // namespace tidelock::sim
