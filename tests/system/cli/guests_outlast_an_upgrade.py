@@ -6,6 +6,7 @@ tests/support/kept/guests.tar.xz is what `leave_behind` made with that program. 
 import os
 import subprocess
 import sys
+import tempfile
 import time
 
 from support.lab import power_off, tl, until
@@ -55,6 +56,7 @@ def go_on(c: GuestLab) -> None:
     assert until(lambda: not c.has_input(1000, 1500)) and c.has_input(3000, 3200)
 
 
+tempfile.tempdir = "/dev/shm"  # An agent that finds so many files syncs their file system, with all that others wrote.
 with GuestLab() as lab:
     os.environ["XDG_CONFIG_HOME"] = str(lab.root / "config")
     lab.graph.write_text(RECORDING)
