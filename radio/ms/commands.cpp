@@ -104,7 +104,7 @@ class SubBand {
  public:
   SubBand(const ClusterLocation& cluster, const DescribedRun& run, const std::string& output, const SetOptions& options)
       : rounds_(run.kept_from(output, options.from)),
-        is_to_the_end_(rounds_.end == kForever && (options.follow || run.plan.ended() || cluster.is_stopped())),
+        is_to_the_end_(rounds_.end == kForever && (options.follow || run.plan.ended())),
         exporter_(radio::Correlator::in(run.graph, output), run.graph,
                   export_options(options, run.plan.name, rounds_.first > run.began(), run.plan.run)),
         reader_(cluster, output, false, rounds_, options.follow) {

@@ -53,9 +53,16 @@ LineFinder::Block LineFinder::block_of(const Sums& sums) {
 // 1.14 for one whose amplitude follows a tone.
 bool LineFinder::is_line(std::span<const Block> blocks) {
   const auto narrow = std::ranges::count_if(blocks, [](const Block& block) { return block.narrow > 0; });
-  if (narrow < 3 || 4 * narrow < std::ranges::count_if(
-                                     blocks, [](const Block& block) { return block.count > 0; }))
-    return false;
+  const auto filled = std::ranges::count_if(blocks, [](const Block& block) { return block.count > 0; });
+  if (narrow < 3 || 4 * narrow < filled) return false;
+  // A carrier that steps between levels may have any moments, but holds still in most blocks. A line does not.
+  const auto steady = std::ranges::count_if(blocks, [](const Block& block) {
+    const double first = block.narrow;
+    const double noise = block.powers - first;
+    const double second = static_cast<double>(block.squares) * block.count - noise * (4 * first + 2 * noise);
+    return first > 0 && second < 1.12 * first * first;
+  });
+  if (5 * steady > 3 * filled) return false;
   const auto total = [&](float Block::*field) {
     double sum = 0;
     for (const Block& block : blocks) sum += block.*field;

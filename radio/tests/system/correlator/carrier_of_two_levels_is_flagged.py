@@ -4,7 +4,6 @@
 One transmitter raises its power by 6 dB for 5 ms in every 20. In another channel a steady carrier is joined by bursts.
 Both pass for spectral lines, for good, and nothing is flagged. With --control the carriers are left alone."""
 # Bug: 1500
-# Open: always
 import sys
 
 import numpy as np

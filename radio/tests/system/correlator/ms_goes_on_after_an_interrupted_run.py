@@ -4,7 +4,6 @@
 A run is interrupted in its second scan, and `ms` reads its folder. That scan's set gets its final name. Once the run
 has been resumed, the same `ms` refuses, and writes no later scan. With --control `ms` is given only at the end."""
 # Bug: 1501
-# Open: always
 import signal
 import sys
 
