@@ -5,6 +5,7 @@
 #include "cluster/directive.hpp"
 #include "cluster/grace.hpp"
 #include "cluster/pulse.hpp"
+#include "cluster/pulse_pace.hpp"
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/runs/guest_pins.hpp"
 #include "coordinator/status/describe.hpp"
@@ -12,8 +13,6 @@
 
 namespace tidelock {
 namespace {
-constexpr Duration kPulsePeriod = 100ms;
-constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph, which then waits for its successor.
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kLenderLinger = 5s;   // How long a run stays open after a re-run of it.
@@ -35,7 +34,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
       began_at_(loop.now()),
       holds_trims_(std::move(holds_trims)),
       steps_(loop, 25ms, [this] { step(); }),
-      pulses_(loop, kPulsePeriod, [this] { pulse(); }) {
+      pulses_(loop, pulse_period(map()), [this] { pulse(); }) {
   spdlog::info("this machine now coordinates the cluster");
   network.serve(Lane::control, [this](ConnectionPtr connection) {
     Session& session = sessions_.add(std::move(connection));
@@ -147,6 +146,7 @@ void Coordinator::send_map(Session& session) {
 void Coordinator::on_new_map() {
   // It came from etcd, after a write whose answer was lost or overtaken.
   if (std::exchange(expected_, map().history.now()) != expected_) state_.index.reload();
+  pulses_.set_period(pulse_period(map()));
   follow_runs();
   for (auto& [id, session] : sessions_) {
     if (session.machine) send_map(session);
@@ -430,9 +430,6 @@ void Coordinator::pulse() {
   } else {
     pulse_has_failed_ = false;
   }
-  const Report* own = state_.detector.last_words(map().coordinator.name);
-  const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };
-  pulses_.set_period(own != nullptr && std::ranges::any_of(own->runs, has_trunks) ? kQuickPulsePeriod : kPulsePeriod);
   refresh_map();
 }
 

@@ -5,14 +5,13 @@
 #include "cluster/grace.hpp"
 #include "cluster/patch.hpp"
 #include "cluster/pulse.hpp"
+#include "cluster/pulse_pace.hpp"
 #include "cluster/request.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
 constexpr Duration kStoreStall = 1s;
-constexpr Duration kPulsePatience = 350ms;
-constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
 constexpr Duration kUnaskedPatience = 1500ms;
 constexpr Duration kTurnLength = 150ms;
 constexpr int kFirstTurns = 8;            // The rest follow each other closely.
@@ -34,15 +33,6 @@ void keep_the_telling(std::vector<TrunkLag>& trunks) {
   trunks.resize(std::min(trunks.size(), kMost));
 }
 
-bool coordinator_shares_a_graph(const ClusterMap& map) {
-  const MachineId coordinator = map.find_machine(map.coordinator.name);
-  return std::ranges::any_of(map.runs, [&](const auto& run) {
-    const Plan& plan = run.second;
-    const std::size_t its_nodes = std::ranges::count(plan.placement, coordinator);
-    return plan.computes() && its_nodes > 0 && its_nodes < plan.placement.size();
-  });
-}
-
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
@@ -61,7 +51,8 @@ CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& stor
 void CoordinatorSession::on_new_map() {
   ticker_.set_period(follower_.map().report_period());
   hidden_ = patience_with(follower_.map(), follower_.map().find_machine(follower_.map().coordinator.name));
-  holds_up_a_graph_ = coordinator_shares_a_graph(follower_.map());
+  const bool was_quick = std::exchange(holds_up_a_graph_, coordinator_shares_a_graph(follower_.map()));
+  if (pulse_ && holds_up_a_graph_ && !was_quick) pulse_->second = loop_.now();  // No quick one was due until now.
   is_store_live_ |= followed_ != 0 || follower_.map().coordinator.incarnation == self_.incarnation;
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
@@ -252,7 +243,8 @@ void CoordinatorSession::poll_map() {
 Duration CoordinatorSession::patience() const {
   if (hung_up_ && holds_up_a_graph_) return kPulsePatienceIfGone;
   const Duration most = kPulsePatience + (hung_up_ ? 0ms : grace());
-  return std::max(hung_up_ ? 0ms : hidden_, trunk_ && trunk_->silent ? std::min(tolerance_, most) : most);
+  const bool is_missed = holds_up_a_graph_ && trunk_ && trunk_->silent;
+  return std::max(hung_up_ ? 0ms : hidden_, is_missed ? std::min(tolerance_, most) : most);
 }
 
 // A pulse counts as new when it is first seen. But if a graph waits, and none has been sent since the coordinator fell
