@@ -41,17 +41,24 @@ std::string other_history(const Plan& borrower, const Plan& feeds) {
       borrower.name, feeds.name);
 }
 
-std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host, Round first,
+std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, const Plan* host, Rounds needed,
                      const Reads& reads) {
   if (std::string reason = other_history(source, feeds); !reason.empty()) return reason;
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
-  const Rounds input{first, std::min(end, rerun.input_end)};
+  const Rounds input{needed.first, std::min({end, rerun.input_end, needed.end})};
   if (host != nullptr && feeds.options.guest) {
     if (std::string reason = why_host_is_lost(feeds, *host); !reason.empty()) return reason;
     if (std::string reason = obstacle(*host, true, input, reads, feeds.options.guest); !reason.empty()) return reason;
   }
   const std::string reason = obstacle(feeds, true, input, reads);
   return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}, reads) : reason;
+}
+
+// An ended replay needs no input beyond the output that it has lost, so a pin may have all that it takes.
+Round needed_end(const Plan& plan) {
+  Round end = 0;
+  for (const LogLayout& log : plan.logs) end = std::max({end, log.lost.end(), log.recompute.end()});
+  return plan.ended() && end > 0 ? end : kForever;
 }
 
 bool has_lenders(const Rerun& rerun, const Ties& ties) {
@@ -81,7 +88,8 @@ std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
   const auto is_left = [&](const LogLayout& log) { return log.is_feed && log.keeps({rerun.cut(), rerun.cut() + 1}); };
   const bool may_choose = rerun.blank && !rerun.audit && std::ranges::any_of(map.runs.at(rerun.feeds).logs, is_left);
   const auto reads = [&](const LogLayout& feed) { return !may_choose || is_left(feed); };
-  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host), rerun.cut(), reads);
+  if (std::string reason =
+          obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host), {rerun.cut(), kForever}, reads);
       !reason.empty())
     return reason;
   const StretchId id = rerun.cut() / source.stride;
@@ -101,7 +109,8 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
   const auto reads = [&](const LogLayout& feed) {
     return std::ranges::count(graph.feeds, feed.name, &LogSpec::name) > 0;
   };
-  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host, first, reads); !reason.empty())
+  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds, ties.host, {first, needed_end(plan)}, reads);
+      !reason.empty())
     return reason;
   for (const LogLayout& log : plan.logs) {
     const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;
@@ -120,7 +129,8 @@ bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, con
 
 void follow_lenders(Plan& plan, const Graph& graph, const Ties& ties) {
   if (!plan.is_replay_to_be_mended() || !has_lenders(*plan.options.rerun, ties)) return;
-  const Round end = std::min(std::ranges::max(plan.options.rerun->ends), plan.options.rerun->input_end);
+  const Round end =
+      std::min({std::ranges::max(plan.options.rerun->ends), plan.options.rerun->input_end, needed_end(plan)});
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     LogLayout& log = plan.logs[feed];
     const Plan* lender = ties.feeds->find_same_log(log) ? ties.feeds : ties.host;

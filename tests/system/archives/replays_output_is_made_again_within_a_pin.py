@@ -3,7 +3,6 @@
 A span is pinned in the run that it repeats, which then trims past the pin. A round of the replay within that span rots
 on every disk, and is called lost, though an audit has just computed it. With --control nothing is trimmed."""
 # Bug: 1502
-# Open: always
 import os
 import sys
 
