@@ -120,7 +120,7 @@ TEST_F(SmallDisks, ARepairThatNoLongerFitsGivesItsRoomBack) {
 // Bug: 1214
 TEST_F(SmallDisks, AFeedThatIsAheadLeavesRoomInASecondRack) {
   add("aaaaabbcc", 24);
-  const RunId run = submit("sky", {.rounds = 90 * kPerMiB, .clock = {.rate = 128}, .retain = 64});
+  const RunId run = submit("sky", {.rounds = 90 * kPerMiB, .clock = {.rate = 128}, .retain = 512});
   send("sky", 90 * kPerMiB);
   EXPECT_TRUE(ends(run));
 }
