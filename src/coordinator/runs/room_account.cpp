@@ -10,6 +10,7 @@ namespace tidelock {
 namespace {
 
 constexpr double kFileBytes = RoomAccount::kFileBytes;
+constexpr double kMarginBytes = 2 * kFileBytes;
 constexpr double kTrimLagS = 5;  // From a round's leaving the retention to its room being free.
 constexpr double kCopiesOfACheckpoint = 4;
 constexpr double kCheckpointsInARetention = 4;
@@ -60,13 +61,15 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
     const double file_bytes = each * static_cast<double>(in_a_file);
     const double to_come = each * rounds_between(end, plan.options.rounds);
     const double soon = std::min(to_come, rate > 0 ? each * rate * kTrimLagS : file_bytes);
+    const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : file_bytes;
     for (const Holder& member : log.tail.ensemble.holders()) {
       const double kept =
           !trims ? to_come
                  : each * static_cast<double>(plan.options.retain) - bytes_held(log, member, {first_in_a_file, end});
       Growth& growth = growths[member.machine];
       growth.kept_bytes += std::clamp(kept, 0.0, to_come);
-      growth.most_bytes += std::clamp(kept + file_bytes + soon, soon, to_come);
+      const double to_fill_a_file = std::min(kept + file_bytes, std::max(kept, 0.0) + in_an_hour);
+      growth.most_bytes += std::clamp(to_fill_a_file + soon, soon, to_come);
       growth.soon_bytes += soon;
       if (log.is_feed)
         growth.unread_bytes += each * rounds_between(run.progress().furthest[run.graph().log(id).node], end);
@@ -93,13 +96,18 @@ RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports&
   RoomClaims claims;
   for (const Growth& growth : growth_of(plan, run, trims)) {
     const auto free_bytes = static_cast<double>(reports.free_bytes(claims.size()).value_or(0));
-    const double all_bytes = std::ceil(std::max(least_bytes, growth.most_bytes + checkpoints_bytes));
+    // Files for which the disk could never have room are no reason to keep others off it.
+    const double logs_bytes = growth.most_bytes <= free_bytes
+                                  ? growth.most_bytes
+                                  : std::min(growth.most_bytes, growth.kept_bytes + growth.soon_bytes + kMarginBytes);
+    const double all_bytes = std::ceil(std::max(least_bytes, logs_bytes + checkpoints_bytes));
     const bool has_a_bound = !plan.ended() && (trims || plan.options.rounds != kForever);
     // One that nearly fits may yet be given room. A retention that is far too long for the disks is no claim.
-    claims.push_back(
-        {has_a_bound && growth.kept_bytes <= free_bytes ? all_bytes : 0,
-         growth.kept_bytes <= 2 * free_bytes ? all_bytes : std::ceil(std::max(least_bytes, growth.soon_bytes)),
-         trims ? growth.unread_bytes : 0});
+    claims.push_back({has_a_bound && growth.kept_bytes <= free_bytes ? all_bytes : 0,
+                      growth.kept_bytes <= free_bytes + std::min(free_bytes, kMarginBytes)
+                          ? all_bytes
+                          : std::ceil(std::max(least_bytes, growth.soon_bytes)),
+                      trims ? growth.unread_bytes : 0});
   }
   return claims;
 }

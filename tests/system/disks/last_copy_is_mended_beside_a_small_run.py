@@ -5,7 +5,6 @@ With --control the small run has no retention.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1530
-# Open: always
 import os
 import shutil
 import subprocess

@@ -4,7 +4,6 @@ The input must get its third copy again, as it does with --control, where it is 
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1532
-# Open: always
 import os
 import shutil
 import subprocess

@@ -4,7 +4,6 @@ beside it. Its input must be acknowledged, since the disks are empty. With --con
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1531
-# Open: always
 import os
 import shutil
 import subprocess

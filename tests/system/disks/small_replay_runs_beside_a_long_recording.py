@@ -4,7 +4,6 @@ end, as it does with --control, where the run is to record ten times as much.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1533
-# Open: always
 import os
 import shutil
 import subprocess
