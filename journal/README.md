@@ -27,6 +27,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Lost output is computed again, into its old segment](recovery/computing-output-again.md)
 - [The feeds outlive the graph](recovery/feeds-outlive-the-graph.md)
 - [Room for the next checkpoint is reserved](recovery/room-is-reserved.md)
+- [One account of each disk's room](recovery/one-account-of-room.md)
 - [What a run needs, and where it has been seen](recovery/what-a-run-needs.md)
 - [Sealing without a pause](recovery/sealing-without-a-pause.md)
 - [Ways in which status misled](recovery/counts-that-went-back.md)
@@ -106,6 +107,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The sky is recorded once, and guests follow it](observatory/shared-feeds.md)
 - [When a packet is lost, and who logs it](observatory/receiving-packets.md)
 - [A stream is declared, and a jump must last](observatory/declared-streams.md)
+- [What a receiver cannot know](observatory/what-a-receiver-cannot-know.md)
 - [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)
 - [The cluster starts the receivers](observatory/sources.md)
 - [Drawing heads to their senders](observatory/drawing-heads.md)
@@ -143,6 +145,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The build and its checks](testing/build-and-checks.md)
 - [Checking a campaign's bytes](testing/checking-a-campaign.md)
 - [An hour of faults](testing/an-hour-of-faults.md)
+- [What the fixes since 5a247431 cost](testing/cost-of-the-fixes.md)
 - [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md)
 
 ## Bugs
@@ -568,6 +571,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1151: A run that is stopped while an output catches up gets ahead of its rate](bugs/1151-stopped-run-outruns-its-rate.md) **(open)**
 - [1200: Acknowledged rounds were replaced by another history's, with every disk intact](bugs/1200-forced-seal-replaced-acknowledged-rounds.md)
 - [1201: A delayed, interrupted order undid the next](bugs/1201-interrupted-order.md)
+- [1202: A guest's saved output was replaced when its host forked](bugs/1202-guest-lost-saved-output-in-a-fork.md)
 - [1203: With the other racks full, every copy ended in one rack, under a safe status](bugs/1203-all-copies-end-in-one-rack.md)
 - [1204: Two guests' pins shared one on the host](bugs/1204-guests-pins-share-a-name.md)
 - [1205: A refused `pin` of a guest removed the pin that was there](bugs/1205-refused-pin-removes-a-pin.md)
@@ -576,7 +580,11 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1208: A receiver with a short hold dropped samples while it waited for its standby](bugs/1208-short-hold-overflows.md)
 - [1209: A stream in several files lost samples at each seam, with exit code 0](bugs/1209-samples-are-lost-at-each-seam.md)
 - [1210: Packets that had come by both of two paths were flagged](bugs/1210-packet-of-both-paths-is-flagged.md)
+- [1211: A guest's records filled the disks, and its host stood](bugs/1211-guests-records-fill-the-disks.md)
 - [1212: A guest's pin of rounds to come stopped its host's trimming](bugs/1212-guests-pin-to-come.md)
+- [1213: The repair of an old run stopped the live one](bugs/1213-old-runs-repair-stops-the-live-one.md)
+- [1214: A feed filled the small racks, and the run stood](bugs/1214-feed-fills-the-small-racks.md)
+- [1215: A run with a large state stood on full disks](bugs/1215-large-state-stands-on-full-disks.md)
 - [1216: An archive in a group's folder started its sources, and its plugins needed no signature](bugs/1216-sticky-archive-starts-its-sources.md)
 - [1230: A bound changed the bytes of a guest](bugs/1230-bounds-change-a-late-start.md)
 - [1231: A large state in shared memory was saved torn](bugs/1231-shared-state-is-saved-torn.md)
@@ -592,58 +600,95 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1241: the kurtosis flagger took out a narrow line](bugs/1241-kurtosis-flagged-a-narrow-line.md)
 - [1242: `ms` saved only the first sub-band](bugs/1242-ms-saved-part-of-the-band.md)
 - [1243: a recorrelated beam missed its span](bugs/1243-a-beam-missed-its-span.md)
+- [1244: a dump that was fed back gave other frames](bugs/1244-a-dump-was-not-exact.md)
 - [1245: ITRF offsets of a row from east to west passed for east, north and up](bugs/1245-itrf-offsets-pass-for-local.md)
 - [1246: A layout's columns were taken for others](bugs/1246-layout-is-read-one-column-off.md)
 - [1247: A map grid with the titles east and north was taken for metres from the site](bugs/1247-map-grid-passes-for-local.md)
 - [1248: Sound VDIF with an odd number of real samples in a frame was called damaged](bugs/1248-odd-vdif-is-called-damaged.md)
+- [1260: A read of lost rounds waited for a forgotten machine](bugs/1260-read-of-lost-rounds-waits-for-good.md)
+- [1261: Two lost machines took every node back to round 0](bugs/1261-two-lost-machines-mean-round-0.md)
 - [1262: A guest's checkpoint survived fewer losses than its input](bugs/1262-guests-checkpoint-has-too-few-copies.md)
 - [1263: `receive` logged nothing from an open pipe, and ignored SIGTERM](bugs/1263-receive-blocks-on-a-pipe.md)
 - [1264: A stage that crashed in every large save never failed its run](bugs/1264-crash-in-a-large-save.md)
 - [1265: The follower of a failed graph exited 0, short](bugs/1265-follower-of-a-failed-run.md)
 - [1266: an unfinished scan's set got its final name](bugs/1266-an-unfinished-scan-got-its-name.md)
+- [1267: Python could not read a guest from its start, nor `read` a late replay](bugs/1267-reading-from-a-late-start.md)
 - [1268: A feed was never trimmed again if its head restarted after its sender had finished](bugs/1268-feed-is-never-trimmed-again.md)
 - [1269: A link-local IPv6 address could not be listened on](bugs/1269-link-local-address.md)
+- [1270: The last rounds of a failed run cannot be audited, nor its archive imported](bugs/1270-failed-run-cannot-be-audited.md) **(open)**
+- [1271: Guests failed after a restore that lost nothing](bugs/1271-guests-failed-after-a-harmless-restore.md)
+- [1300: A folder that had lost its label was taken by any machine](bugs/1300-folder-without-a-label-lost-its-copies.md)
+- [1301: A loss of rounds that had outlasted another history's trim was called a trim](bugs/1301-loss-before-a-gap-was-called-a-trim.md)
+- [1302: Five limits of recovery that were examined as bugs](bugs/1302-what-two-histories-cannot-give.md)
+- [1320: One dump removed the pin of another](bugs/1320-two-dumps-share-a-pin.md)
+- [1321: A guest could not be audited within a pin of its host](bugs/1321-guest-in-its-hosts-pin.md)
+- [1322: A resumed recording stayed behind UTC, and a guest from now saved nothing](bugs/1322-resumed-recording-stays-behind.md)
 - [1340: A seal took in rounds that only one rack had](bugs/1340-seal-counts-machines-and-not-racks.md)
+- [1341: A failed run, or one with no end, took the room that another needed](bugs/1341-failed-run-takes-anothers-room.md)
+- [1342: A slow path was found one pause too late](bugs/1342-slow-path-is-found-a-pause-late.md)
 - [1360: A capture exited 0 though the feed lacked some of its samples](bugs/1360-capture-succeeds-with-samples-unlogged.md)
 - [1361: A receiver flagged an outage for which the other had the samples](bugs/1361-outage-is-conceded-too-soon.md)
 - [1362: A recording that was submitted over a minute after its start logged nothing](bugs/1362-late-submission-logs-nothing.md)
+- [1363: A changed source command that got no samples replaced the one that did](bugs/1363-deaf-command-replaces-a-working-one.md)
 - [1380: a replay took another start or frequency](bugs/1380-a-replay-took-another-band.md)
 - [1381: a slew was summed into the scan before it](bugs/1381-a-slew-was-summed.md)
 - [1382: `correct delay=` reset the rate](bugs/1382-a-delay-reset-the-rate.md)
 - [1383: an order reached another antenna in a graph that kept only some](bugs/1383-an-order-reached-another-antenna.md)
 - [1384: `beam` made values up](bugs/1384-a-beam-made-values-up.md)
 - [1385: a far beam's fringe was ignored](bugs/1385-a-far-beams-fringe-was-ignored.md)
-- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md) **(open)**
+- [1386: three small errors are neither right nor flagged](bugs/1386-small-errors-of-the-science.md) **(open)**
+- [1387: a beam's file ended before `--to`](bugs/1387-a-beams-file-ended-early.md)
+- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md)
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
 - [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
 - [1403: A node reaps its stage's own children](bugs/1403-node-reaps-its-stages-children.md)
-- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md) **(open)**
+- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md)
 - [1405: A partition between two groups of machines is not routed round](bugs/1405-partition-between-groups-passes-for-overload.md) **(open)**
-- [1406: An agent that cannot start a thread aborts](bugs/1406-agent-aborts-without-a-thread.md) **(open)**
-- [1407: One short machine fails a run at its start](bugs/1407-one-short-machine-fails-a-new-run.md) **(open)**
-- [1420: a recording that begins before the graph's start is flagged as silent](bugs/1420-recording-that-begins-early-is-flagged.md) **(open)**
+- [1406: An agent that cannot start a thread aborts](bugs/1406-agent-aborts-without-a-thread.md)
+- [1407: One short machine fails a run at its start](bugs/1407-one-short-machine-fails-a-new-run.md)
+- [1420: a recording that begins before the graph's start is flagged as silent](bugs/1420-recording-that-begins-early-is-flagged.md)
 - [1421: `ms` says that a pinned span was trimmed](bugs/1421-ms-refuses-a-pinned-span.md)
-- [1422: a full disk aborts `ms`, and that or SIGKILL can ruin the whole set](bugs/1422-full-disk-ruins-a-set.md) **(open)**
+- [1422: a full disk aborts `ms`, and that or SIGKILL can ruin the whole set](bugs/1422-full-disk-ruins-a-set.md)
 - [1423: a guest whose `--from` lies ahead raises the critical TidelockStalled](bugs/1423-waiting-guest-is-called-stalled.md) **(open)**
-- [1424: in a capture of the whole array, other digitisers' SPEAD heaps push a station's own out](bugs/1424-other-digitisers-push-heaps-out.md) **(open)**
-- [1425: a source that fails again while it catches up has its recording flagged](bugs/1425-source-that-fails-twice-is-flagged.md) **(open)**
-- [1426: with a `--patience` of over 2 s, an antenna that returns loses its first samples to flags](bugs/1426-patience-outlasts-the-trail.md) **(open)**
-- [1427: `ms` cannot be started again, and with `--from` gives the rest of a scan its final name](bugs/1427-restarted-ms-names-half-a-scan.md) **(open)**
-- [1428: while etcd is down, an antenna that returns in time loses samples to flags](bugs/1428-return-without-etcd-is-flagged.md) **(open)**
+- [1424: in a capture of the whole array, other digitisers' SPEAD heaps push a station's own out](bugs/1424-other-digitisers-push-heaps-out.md)
+- [1425: a source that fails again while it catches up has its recording flagged](bugs/1425-source-that-fails-twice-is-flagged.md)
+- [1426: with a `--patience` of over 2 s, an antenna that returns loses its first samples to flags](bugs/1426-patience-outlasts-the-trail.md)
+- [1427: `ms` cannot be started again, and with `--from` gives the rest of a scan its final name](bugs/1427-restarted-ms-names-half-a-scan.md)
+- [1428: while etcd is down, an antenna that returns in time loses samples to flags](bugs/1428-return-without-etcd-is-flagged.md)
 - [1440: A stopped guest's pinned output is not computed again once its host has trimmed past the guest's end](bugs/1440-stopped-guests-pin-is-not-mended.md)
 - [1441: None of a replay's output is computed again once its first round of input is trimmed](bugs/1441-replay-is-not-mended-once-its-start-is-trimmed.md)
 - [1442: The export of a whole guest does not name the saved rounds that it leaves out because the host has trimmed their input](bugs/1442-guests-export-omits-output-unnamed.md) **(open)**
-- [1443: A replay of a span through the run's own graph gives other bytes if a bound has been raised](bugs/1443-raised-bound-changes-a-replay.md) **(open)**
+- [1443: A replay of a span through the run's own graph gives other bytes if a bound has been raised](bugs/1443-raised-bound-changes-a-replay.md)
 - [1444: A guest that begins late and ends before its first checkpoint cannot be exported](bugs/1444-short-guest-cannot-be-exported.md) **(open)**
 - [1445: An ended replay's output is not computed again while its three machines are away](bugs/1445-replay-waits-for-absent-holders.md)
-- [1446: A guest cannot be pinned if its host has trimmed those rounds of a feed that the guest does not follow](bugs/1446-another-feed-bars-a-guests-pin.md) **(open)**
-- [1470: A VDIF thread that falls silent loses its last 64 frames](bugs/1470-silent-thread-loses-its-last-frames.md) **(open)**
-- [1471: With `--until`, files out of order are lost with exit code 0](bugs/1471-until-hides-files-out-of-order.md) **(open)**
-- [1472: A capture of half the rate is logged at the wrong times, with exit code 0](bugs/1472-capture-of-half-the-rate-succeeds.md) **(open)**
-- [1473: Invalid VDIF frames overtake valid ones that wait for the check of the rate](bugs/1473-invalid-frames-overtake-valid-ones.md) **(open)**
+- [1446: A guest cannot be pinned if its host has trimmed those rounds of a feed that the guest does not follow](bugs/1446-another-feed-bars-a-guests-pin.md)
+- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md) **(open)**
+- [1470: A VDIF thread that falls silent loses its last 64 frames](bugs/1470-silent-thread-loses-its-last-frames.md)
+- [1471: With `--until`, files out of order are lost with exit code 0](bugs/1471-until-hides-files-out-of-order.md)
+- [1472: A capture of half the rate is logged at the wrong times, with exit code 0](bugs/1472-capture-of-half-the-rate-succeeds.md)
+- [1473: Invalid VDIF frames overtake valid ones that wait for the check of the rate](bugs/1473-invalid-frames-overtake-valid-ones.md)
 - [1474: A comment shifts a layout's columns](bugs/1474-comment-shifts-a-layout.md)
 - [1475: A comment that agrees with a schedule, gains or a layout has the file refused](bugs/1475-comment-has-a-table-refused.md)
 - [1476: A header behind a `#` is still ignored in silence](bugs/1476-header-behind-a-hash-is-ignored.md)
-- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md) **(open)**
+- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md)
 - [1478: A paused head's samples are lost if the next head pauses too](bugs/1478-second-pause-loses-the-reserve.md) **(open)**
-- [1479: A file that comes too early in a capture is dropped, with exit code 0](bugs/1479-early-file-is-dropped.md) **(open)**
+- [1479: A file that comes too early in a capture is dropped, with exit code 0](bugs/1479-early-file-is-dropped.md)
+- [1485: An agent that is short of descriptors exits when it lists a folder](bugs/1485-agent-exits-when-it-cannot-list-a-folder.md) **(open)**
+- [1486: Disks that return after a forced seal fail the run's guests for good](bugs/1486-returning-disks-fail-a-guest.md)
+- [1487: After a forced seal a run stays done with its output short, and a read never ends](bugs/1487-done-run-lacks-output-after-a-forced-seal.md) **(open)**
+- [1488: A delayed, interrupted submission becomes the latest run, and gets the next one's frames](bugs/1488-late-submission-becomes-the-latest-run.md)
+- [1500: A carrier of two levels, or one with bursts, passes for a spectral line](bugs/1500-a-carrier-of-two-levels-passes-for-a-line.md)
+- [1501: `ms` gives an interrupted run's unfinished scan its final name, and then cannot go on](bugs/1501-an-interrupted-scan-gets-its-final-name.md)
+- [1502: A replay's output is not computed again from pinned input, if later input is trimmed](bugs/1502-a-replays-pinned-output-is-not-made-again.md)
+- [1520: A machine that was cut off deposed a sound coordinator](bugs/1520-cut-off-machine-deposes.md)
+- [1530: A small run with a retention bars the repair of a last copy](bugs/1530-small-run-bars-a-last-copy.md)
+- [1531: A small run with a retention stops a recording on empty disks](bugs/1531-small-run-bars-a-recording.md)
+- [1532: A recording that will not fit bars its own repair on empty disks](bugs/1532-long-recording-bars-its-repair.md)
+- [1533: A recording that will not fit bars the smallest replay](bugs/1533-long-recording-bars-a-replay.md)
+- [1545: Two streams of one host that take turns are mixed in the feed](bugs/1545-streams-in-turns-are-mixed.md) **(open)**
+- [1546: An antenna with a wrong date is never flagged, and stalls the graph](bugs/1546-wrong-date-is-never-flagged.md) **(open)**
+- [1547: An antenna that returns for part of a round stops the flags, and the graph](bugs/1547-part-of-a-round-stops-the-flags.md) **(open)**
+- [1548: Units and frames in a header behind a `#` are ignored in silence](bugs/1548-units-behind-a-hash-are-ignored.md) **(open)**
+- [1549: VDIF frames between a lost one and a silence are flagged](bugs/1549-frames-after-a-gap-are-lost-at-a-silence.md) **(open)**
+- [1550: A short piped capture of half the rate is logged at the wrong times, with exit code 0](bugs/1550-short-pipe-of-half-the-rate-succeeds.md) **(open)**
+- [1551: `feed --vdif` drops a short file that comes too early, with exit code 0](bugs/1551-feed-drops-a-short-early-file.md) **(open)**

@@ -5,7 +5,7 @@ A script named *_test.py is a unittest program. Any other reproduces a bug, and 
 "# Bug: 101" gives the number of its entry in journal/bugs.
 
 A reproduction exits 0 if the promise holds, 1 if it is broken, and 2 if it could not set the case up, or 77 if the host lacks the means. That of a fixed bug must
-exit 0. That of an open bug has one of these lines, and a row in docs/known-issues.md:
+exit 0. That of an open bug has one of these lines, and a row in the README's known issues:
 
     # Open: always       It is expected to fail, and so the test fails if the promise holds: the line must go.
     # Open: by timing    It does not show the bug every time, so either end is accepted.
