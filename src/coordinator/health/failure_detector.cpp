@@ -70,7 +70,9 @@ bool FailureDetector::hear(Report report) {
   if (!same || member.written_off) member.up_since = now;
   // A coordinator that stands still alone must not raise the tolerance by which it is judged itself.
   const Duration most_gap = now - updated_at_ < moment() ? kMostPatience : report_period_ + report.stall_ms * 1ms;
-  if (same) member.longest_gap = std::max(member.longest_gap, std::min(most_gap, now - member.heard_at));
+  // And the silence of one that was written off was an outage, which says nothing of how late sound machines are.
+  if (same && !member.written_off)
+    member.longest_gap = std::max(member.longest_gap, std::min(most_gap, now - member.heard_at));
   if (report.disk_full) member.full_at = now;
   if (report.echo_ms) {
     const Duration trip = static_cast<std::int32_t>(static_cast<std::uint32_t>(now / 1ms) - *report.echo_ms) * 1ms;

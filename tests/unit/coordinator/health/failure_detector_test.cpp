@@ -58,6 +58,14 @@ TEST_F(Roll, AMachineIsDownAfterHalfASecondOfSilence) {
   EXPECT_EQ(detector->latest(4), nullptr);
 }
 
+TEST_F(Roll, AnOutageThatHasEndedLetsNobodyBeLater) {
+  pass(2s);
+  const Duration tolerance = detector->tolerance();
+  EXPECT_THAT(pass(800ms, {0, 1, 2}), ElementsAre(3, 4));
+  pass(100ms);
+  EXPECT_EQ(detector->tolerance(), tolerance);
+}
+
 TEST_F(Roll, ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives) {
   const auto at_one_address = [](MachineId id) {
     Machine agent = machine(id);
