@@ -681,13 +681,14 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1501: `ms` gives an interrupted run's unfinished scan its final name, and then cannot go on](bugs/1501-an-interrupted-scan-gets-its-final-name.md)
 - [1502: A replay's output is not computed again from pinned input, if later input is trimmed](bugs/1502-a-replays-pinned-output-is-not-made-again.md)
 - [1520: A machine that was cut off deposed a sound coordinator](bugs/1520-cut-off-machine-deposes.md)
+- [1521: After a rack's outage, a coordinator that was cut off did not give way](bugs/1521-an-outage-passes-for-jitter.md)
 - [1530: A small run with a retention bars the repair of a last copy](bugs/1530-small-run-bars-a-last-copy.md)
 - [1531: A small run with a retention stops a recording on empty disks](bugs/1531-small-run-bars-a-recording.md)
 - [1532: A recording that will not fit bars its own repair on empty disks](bugs/1532-long-recording-bars-its-repair.md)
 - [1533: A recording that will not fit bars the smallest replay](bugs/1533-long-recording-bars-a-replay.md)
 - [1545: Two streams of one host that take turns are mixed in the feed](bugs/1545-streams-in-turns-are-mixed.md) **(open)**
 - [1546: An antenna with a wrong date is never flagged, and stalls the graph](bugs/1546-wrong-date-is-never-flagged.md) **(open)**
-- [1547: An antenna that returns for part of a round stops the flags, and the graph](bugs/1547-part-of-a-round-stops-the-flags.md) **(open)**
+- [1547: An antenna that returns for part of a round stops the flags, and the graph](bugs/1547-part-of-a-round-stops-the-flags.md)
 - [1548: Units and frames in a header behind a `#` are ignored in silence](bugs/1548-units-behind-a-hash-are-ignored.md) **(open)**
 - [1549: VDIF frames between a lost one and a silence are flagged](bugs/1549-frames-after-a-gap-are-lost-at-a-silence.md) **(open)**
 - [1550: A short piped capture of half the rate is logged at the wrong times, with exit code 0](bugs/1550-short-pipe-of-half-the-rate-succeeds.md) **(open)**

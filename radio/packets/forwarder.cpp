@@ -153,6 +153,14 @@ std::optional<Round> Forwarder::first_held_back() const {
   return resumed_at ? std::optional<Round>(*resumed_at / backlog_.round_bytes()) : std::nullopt;
 }
 
+// The antenna may have fallen silent again within that round, which then never becomes whole.
+std::optional<Round> Forwarder::round_to_claim() {
+  const std::optional<Round> round = first_held_back();
+  const Time now = view_.loop().now();
+  if (std::exchange(held_back_, round) != round || round < backlog_.ready()) unfinished_since_ = now;
+  return now - unfinished_since_ < sequence_.patience + kHandOverTime ? round : std::nullopt;
+}
+
 void Forwarder::send() {
   mender_.tick();
   watch_backlog();
@@ -160,7 +168,7 @@ void Forwarder::send() {
   const Round seasoned = std::exchange(seasoned_, backlog_.ready());
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
-  client_->claim(first_held_back());
+  client_->claim(round_to_claim());
   const Round awaited = std::min(next_outage().value_or(Rounds{kForever}).first, first_awaited_gap());
   if (awaited <= client_->end() && client_->acked() == client_->end())
     backlog_.make_room(rounds_in(sequence_.hold + 2 * kHandOverTime) * backlog_.round_bytes());

@@ -59,6 +59,7 @@ class Forwarder {
   void watch_backlog();
   bool awaits_standby(Rounds outage) const;
   std::optional<Round> first_held_back() const;
+  std::optional<Round> round_to_claim();
   void send();
   void stand_by();
   void catch_up();
@@ -84,6 +85,8 @@ class Forwarder {
   Round ready_ = 0;          // As of `ready_at_`,
   Round ready_earlier_ = 0;  // and the time before.
   Time ready_at_{};
+  std::optional<Round> held_back_;
+  Time unfinished_since_{};
   Round seasoned_ = 0;                  // Ready since the last sending, so a rival of its packets has had time to come.
   std::map<Round, Time> outages_seen_;  // By their ends: since when this has had them to flag.
   std::deque<Gap> gaps_;                // All that are not yet logged, however short,

@@ -2,7 +2,6 @@
 """Three antennas send to `receive`, eight packets to a round. One dies and is flagged. It returns for six packets, and
 then stays silent. The flags must go on. With --control they reach the end of a round."""
 # Bug: 1547
-# Open: always
 import socket
 import subprocess as sp
 import sys
