@@ -670,7 +670,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1474: A comment shifts a layout's columns](bugs/1474-comment-shifts-a-layout.md)
 - [1475: A comment that agrees with a schedule, gains or a layout has the file refused](bugs/1475-comment-has-a-table-refused.md)
 - [1476: A header behind a `#` is still ignored in silence](bugs/1476-header-behind-a-hash-is-ignored.md)
-- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md)
+- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md) **(open)**
 - [1478: A paused head's samples are lost if the next head pauses too](bugs/1478-second-pause-loses-the-reserve.md) **(open)**
 - [1479: A file that comes too early in a capture is dropped, with exit code 0](bugs/1479-early-file-is-dropped.md)
 - [1485: An agent that is short of descriptors exits when it lists a folder](bugs/1485-agent-exits-when-it-cannot-list-a-folder.md) **(open)**
@@ -686,7 +686,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1531: A small run with a retention stops a recording on empty disks](bugs/1531-small-run-bars-a-recording.md)
 - [1532: A recording that will not fit bars its own repair on empty disks](bugs/1532-long-recording-bars-its-repair.md)
 - [1533: A recording that will not fit bars the smallest replay](bugs/1533-long-recording-bars-a-replay.md)
-- [1545: Two streams of one host that take turns are mixed in the feed](bugs/1545-streams-in-turns-are-mixed.md) **(open)**
+- [1545: Two streams of one host that take turns are mixed in the feed](bugs/1545-streams-in-turns-are-mixed.md)
 - [1546: An antenna with a wrong date is never flagged, and stalls the graph](bugs/1546-wrong-date-is-never-flagged.md) **(open)**
 - [1547: An antenna that returns for part of a round stops the flags, and the graph](bugs/1547-part-of-a-round-stops-the-flags.md)
 - [1548: Units and frames in a header behind a `#` are ignored in silence](bugs/1548-units-behind-a-hash-are-ignored.md) **(open)**

@@ -26,11 +26,9 @@ bool Rivalry::contradicts(Position position, ByteView values, Position reached, 
   // A stamp that had jumped ahead, and was not believed, says nothing against the true packet.
   const bool competes = other.source != source || between <= kAbreast || position < reached || has_two_streams();
   if (other.position != position || other.checksum == own.checksum || !competes) {
-    const bool has_caught_up = position >= reached && std::exchange(has_stepped_back_, false);
-    discord_ = has_caught_up ? 0 : std::max<std::int64_t>(0, discord_ - 1);
+    discord_ = std::max<std::int64_t>(0, discord_ - 1);
     return false;
   }
-  if (own.count - std::exchange(contradicted_at_, own.count) > 3 * between) has_stepped_back_ = other.source == source;
   discord_ += other.source != source ? kOfTwoSources : kOfOneSource;
   if (has_two_streams()) discord_ = kMostDiscord + std::max(kOfTwoSources, between <= kLongestBurst ? 2 * between : 0);
   return true;

@@ -28,9 +28,7 @@ class Rivalry {
 
   std::vector<Fingerprint> recent_;  // By the packet's number.
   std::int64_t count_ = 0;
-  std::int64_t contradicted_at_ = -kFar;  // By that count.
-  bool has_stepped_back_ = false;         // One source is repeating its stamps, and has not done so lately.
-  std::int64_t discord_ = 0;              // Rises with each contradiction, and falls with each other packet.
+  std::int64_t discord_ = 0;  // Rises with each contradiction, and falls with each other packet.
 };
 
 }  // namespace tidelock::radio

@@ -390,8 +390,8 @@ TEST_F(Packets, OfTwoStreamsFromOneSenderNeitherIsTakenHoweverTheyTakeTurns) {
       }
     }
     wait(1s);
-    EXPECT_EQ(tally().taken,
-              2 * std::max<Position>(0, burst - 64));  // A first long turn is just what a step back looks like.
+    EXPECT_EQ(std::ranges::count(rounds(), 1) * std::ranges::count(rounds(), 2), 0) << burst;
+    EXPECT_LE(tally().taken, burst);
     EXPECT_THAT(tally().complaint, testing::HasSubstr("two streams"));
   }
 }

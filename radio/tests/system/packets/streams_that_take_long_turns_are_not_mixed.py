@@ -2,7 +2,6 @@
 """One host sends two streams with the same station and stamps, in turns of 300 packets, and either may be first. The
 feed must not have samples of both. With --control the second has another station."""
 # Bug: 1545
-# Open: always
 import socket
 import sys
 import time
