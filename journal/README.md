@@ -642,7 +642,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
 - [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
 - [1403: A node reaps its stage's own children](bugs/1403-node-reaps-its-stages-children.md)
-- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md)
+- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md) **(open)**
 - [1405: A partition between two groups of machines is not routed round](bugs/1405-partition-between-groups-passes-for-overload.md) **(open)**
 - [1406: An agent that cannot start a thread aborts](bugs/1406-agent-aborts-without-a-thread.md)
 - [1407: One short machine fails a run at its start](bugs/1407-one-short-machine-fails-a-new-run.md)

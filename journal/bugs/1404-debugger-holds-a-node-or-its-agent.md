@@ -1,14 +1,16 @@
 # 1404: A debugger on a node stops the run, or hangs the agent
 
-`gdb -p` is attached to a node, and left at its prompt. If the node was between rounds it is never replaced: the run stands, and `problems` is empty. If it was stuck in a round, which is when one attaches, the agent hangs after 6 s, and the whole machine is down while the debugger stays.
+**Open** for a node that is held between rounds. `gdb -p` is attached to a node, and left at its prompt. If the node was between rounds it is never replaced: the run stands, and `problems` is empty. If it was stuck in a round, which is when one attaches, the agent hangs after 6 s, and the whole machine is down while the debugger stays.
 
 **Promise.** A process that hangs, or is stopped by a signal, is restarted. A failure stays where it struck.
 
 **Cause.** A traced process's stop is told only to its tracer, so `Process::frozen` does not see it. Its death is too, so `Process::reap` blocks the agent's loop in `waitpid`. By the code, a node that the kernel cannot kill at once, as in a hung mount, would do the same.
 
-**Fix.** `Process` reads the state and the tracer from `/proc`. A traced stop counts as frozen. A traced process is killed and not waited for; a timer collects it once its tracer lets go. A node whose round has moved is not frozen, or `strace` would get it replaced.
+**Fix.** `Process` reads the state and the tracer from `/proc`. A traced process is killed and not waited for; a timer collects it once its tracer lets go.
 
-**Cost.** A small read of `/proc` for each node, each second. A debugger has a live node for a few seconds only. A process that the kernel cannot kill, and nobody traces, is still waited for; that was not reproduced.
+**What was undone.** To count a traced stop as frozen mended the other half. But the tests of guests, alerts and crowded machines hold a node in just that way, and need another first.
+
+**Cost.** A small read of `/proc` for each node, each second. A process that the kernel cannot kill, and nobody traces, is still waited for; that was not reproduced.
 
 **Test.** `tests/system/failover/node_held_by_a_debugger_is_replaced.py`.
 

@@ -213,8 +213,6 @@ void Supervisor::replace_stuck(NodeId node, Member& member) {
 
 void Supervisor::replace_frozen() {
   for (auto& [node, member] : members_) {
-    // Under strace it is nearly always found stopped, and gets on all the same.
-    if (member.control().round != member.checked_round) member.frozen_checks = 0;
     member.frozen_checks = member.process && member.process->frozen() ? member.frozen_checks + 1 : 0;
     if (member.frozen_checks >= kMostFrozenChecks) bury(node, {NodeExit::Cause::killed, "it was frozen for too long"});
     watch_work(member);

@@ -153,7 +153,7 @@ void Process::report_exit(const OnExit& on_exit) {
 bool Process::frozen() const {
   if (!running_) return false;
   const char state = status_field(pid_, "State:\t", 'R');
-  return state == 'T' || state == 't' || (state == 'Z' && is_traced(pid_));
+  return state == 'T' || (state == 'Z' && is_traced(pid_));
 }
 
 void Process::signal(int number) const {

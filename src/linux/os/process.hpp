@@ -50,7 +50,7 @@ class Process {
 
   pid_t pid() const { return pid_; }
   bool running() const { return running_; }
-  bool frozen() const;  // Stopped by a signal, or by a debugger.
+  bool frozen() const;  // Stopped by a signal, or dead and kept by a debugger.
   void signal(int number) const;
   void end() const;  // Without waiting for it.
 

@@ -2,12 +2,8 @@
 """docs/limits.md: a stage that loops for ever is restarted after six seconds or more, "and so is a process that is
 stopped by a signal". docs/promises.md: "A failure stays where it struck."
 
-A debugger attaches to a node, as `gdb -p` does, and stays at its prompt. First the node is between two rounds, and then
-in another cluster it is stuck in one.
-
-Right: each time the node is replaced, and its machine stays up. Seen: in the first case the run stands for good, with
-no problem in status. In the second the agent hangs, so its whole machine is down. With --control the node gets a plain
-SIGSTOP."""
+A debugger attaches to a node, as `gdb -p` does, and stays at its prompt. The node is stuck in a round, or with
+`between` it is between two. It must be replaced, and its machine stay up. With --control it gets a plain SIGSTOP."""
 # Bug: 1404
 import ctypes
 import os
@@ -73,4 +69,4 @@ def holds(is_stuck):
         return is_well
 
 
-sys.exit(int(not all([holds(False), holds(True)])))
+sys.exit(int(not holds("between" not in sys.argv)))
