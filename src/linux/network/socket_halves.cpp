@@ -47,21 +47,31 @@ bool SendingHalf::write_some() {
   return taken == offered;
 }
 
-void SendingHalf::seal_and_write(std::vector<Outgoing> messages) {
-  bool has_room = true;
-  for (Outgoing& message : messages) {
-    while (has_room && outbox_.bytes() >= kWorthWritingBytes) has_room = write_some();
-    const std::lock_guard lock(sealing_);
-    if (!may_seal_) return;
-    queued_bytes_ -= message.size();
-    seal(std::move(message));
+void SendingHalf::seal_and_write() {
+  for (bool has_room = true;;) {
+    const std::lock_guard lock(step_);
+    if (has_room && outbox_.bytes() >= (assigned_.empty() ? 1 : kWorthWritingBytes)) {
+      has_room = write_some();
+    } else if (assigned_.empty()) {
+      return;
+    } else {
+      queued_bytes_ -= assigned_.front().size();
+      seal(std::move(assigned_.front()));
+      assigned_.pop_front();
+    }
   }
-  while (has_room && outbox_.bytes() > 0) has_room = write_some();
 }
 
 void SendingHalf::stop_sealing() {
-  const std::lock_guard lock(sealing_);
-  may_seal_ = false;
+  const std::lock_guard lock(step_);
+  assigned_.clear();
+}
+
+void SendingHalf::end_with(std::list<Outgoing> last) {
+  const std::lock_guard lock(step_);
+  for (Outgoing& message : std::exchange(assigned_, {})) seal(std::move(message));
+  for (Outgoing& message : last) seal(std::move(message));
+  write_some();
 }
 
 void ReceivingHalf::start(std::shared_ptr<const Fd> socket, const std::optional<SessionKeys>& keys) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 
 #include "linux/network/framing.hpp"
@@ -25,8 +26,10 @@ class SendingHalf {
   void seal(Outgoing message);
   // One system call. Says whether the socket took all that it was offered.
   bool write_some();
-  // Until all is written, or the socket is full. They must have been counted by expect().
-  void seal_and_write(std::vector<Outgoing> messages);
+  // For the next job. They must have been counted by expect().
+  void assign(std::list<Outgoing> messages) { assigned_ = std::move(messages); }
+  // The job. It goes on until all is written, or the socket is full.
+  void seal_and_write();
   bool has_unwritten() const { return outbox_.bytes() > 0; }
   int error() const { return error_; }
 
@@ -34,16 +37,18 @@ class SendingHalf {
   void expect(std::size_t bytes) { queued_bytes_ += bytes; }
   // Never counts what the peer may have already, since that may answer before the half is back.
   std::size_t queued_bytes() const { return queued_bytes_; }
-  // A trunk's bodies are a ring's slots, which may be overwritten from now on. None may still get a valid tag.
+  // A trunk's bodies are a ring's slots, which may be overwritten once either of these has returned. None may still get
+  // a valid tag then. The first drops what the job has yet to seal; the second seals that and `last`, and writes once.
   void stop_sealing();
+  void end_with(std::list<Outgoing> last);
 
  private:
   std::shared_ptr<const Fd> socket_;
   Outbox outbox_;
   int error_ = 0;
   std::atomic<std::size_t> queued_bytes_ = 0;
-  std::mutex sealing_;  // Guards the next, and is held while a job encrypts or checksums a body.
-  bool may_seal_ = true;
+  std::list<Outgoing> assigned_;
+  std::mutex step_;  // A job holds it for one message, or one system call, at a time.
 };
 
 class ReceivingHalf {

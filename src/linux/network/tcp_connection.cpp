@@ -43,10 +43,7 @@ TcpConnection::TcpConnection(EventLoop& loop, bool may_write,
 }
 
 TcpConnection::~TcpConnection() {
-  if (socket_ && sending_ && !is_sending_lent_) {  // Last words often say why.
-    for (Outgoing& message : unsealed_) sending_->seal(std::move(message));
-    sending_->write_some();
-  }
+  if (socket_ && sending_) sending_->end_with(std::move(unsealed_));  // Last words often say why.
   release();
 }
 
@@ -100,14 +97,11 @@ void TcpConnection::flush() {
   is_sending_lent_ = true;
   awaits_room_ = false;
   watch_socket();
-  loop_.share(
-      [half = sending_, messages = std::exchange(unsealed_, {})]() mutable {
-        return half->seal_and_write(std::move(messages)), true;
-      },
-      life_.guard([this](bool) {
-        is_sending_lent_ = false;
-        flushed();
-      }));
+  sending_->assign(std::exchange(unsealed_, {}));
+  loop_.share([half = sending_] { return half->seal_and_write(), true; }, life_.guard([this](bool) {
+    is_sending_lent_ = false;
+    flushed();
+  }));
 }
 
 void TcpConnection::flushed() {

@@ -50,7 +50,7 @@ class TcpConnection final : public Endpoint {
   std::shared_ptr<ReceivingHalf> receiving_ = std::make_shared<ReceivingHalf>();
   bool is_sending_lent_ = false;
   bool is_receiving_lent_ = false;
-  std::vector<Outgoing> unsealed_;  // For the next job.
+  std::list<Outgoing> unsealed_;  // For the next job.
   std::optional<Arrival> unfinished_;
   // A flush is bound to come: once connected, at the turn's end, when there is room, or when the half is back.
   bool flush_pending_ = true;

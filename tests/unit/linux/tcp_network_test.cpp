@@ -142,6 +142,25 @@ TEST_F(Tcp, TheCrewSendsNothingOfABodyThatChangesAfterItsConnectionHasGone) {
   for (const Message& message : receiver.messages) ASSERT_EQ(message.body.text(), std::string(1000, '\0'));
 }
 
+TEST_F(Tcp, LastWordsAreSentThoughTheCrewHasTheSocket) {
+  std::array<int, 2> pair{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
+  ConnectionPtr sender = std::make_unique<TcpConnection>(loop, Fd(pair[0]), true, SessionKeys{});
+  const Peer receiver(std::make_unique<TcpConnection>(loop, Fd(pair[1]), true, SessionKeys{}));
+  loop.shares_when = [] { return true; };
+  loop.post([&] {
+    sender->send(1, {}, {});
+    loop.at_turn_end([&] {  // Just after the flush that lends the half.
+      sender->send(2, {}, {});
+      sender.reset();
+    });
+  });
+  await_close(receiver);
+  ASSERT_EQ(receiver.messages.size(), 2U);
+  EXPECT_EQ(receiver.messages[0].type, 1);
+  EXPECT_EQ(receiver.messages[1].type, 2);
+}
+
 TEST_P(EitherWay, AConnectionMayBeDestroyedInsideItsCallback) {
   const Peer client(dial(Lane::log));
   Peer& server = await_accepted();
