@@ -144,6 +144,7 @@ void Coordinator::send_map(Session& session) {
 }
 
 void Coordinator::on_new_map() {
+  state_.history.note_map(map());
   // It came from etcd, after a write whose answer was lost or overtaken.
   if (std::exchange(expected_, map().history.now()) != expected_) state_.index.reload();
   pulses_.set_period(pulse_period(map()));
@@ -392,7 +393,6 @@ void Coordinator::propose(Proposal next) {
                    proposing_ = false;
                    has_recorded_roll_ |= has_roll;
                    if (written->sequence() <= map().sequence()) return;
-                   state_.history.note_decision(map(), *written);
                    state_.index.note_written(entries);
                    expected_ = written->history.now();
                  }));

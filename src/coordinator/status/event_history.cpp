@@ -27,7 +27,8 @@ EventHistory::EventHistory(Loop& loop, Store& store)
 }
 
 // What the last coordinator did as it gave way, it had no time to store.
-void EventHistory::note_takeover(const ClusterRecord& cluster) {
+void EventHistory::note_takeover(const ClusterMap& cluster) {
+  told_ = cluster;
   if (cluster.history.terms.size() < 2 && cluster.stragglers.empty()) return;
   std::string text = fmt::format("machine {} now coordinates", cluster.coordinator.name);
   for (const auto& [id, straggler] : cluster.stragglers) {
@@ -36,7 +37,9 @@ void EventHistory::note_takeover(const ClusterRecord& cluster) {
   add(cluster.stragglers.empty() ? Event::Kind::note : Event::Kind::failure, std::move(text));
 }
 
-void EventHistory::note_decision(const ClusterMap& before, const ClusterMap& after) {
+void EventHistory::note_map(const ClusterMap& after) {
+  const ClusterMap before = std::exchange(told_, after);
+  if (!after.history.includes(before.history.now())) return;  // An old etcd's map tells of no change.
   note_machines(before, after);
   if (before.phase == Phase::recovering && after.phase == Phase::normal) {
     add(Event::Kind::recovery, "the records have been rebuilt from the disks");

@@ -17,8 +17,9 @@ class EventHistory {
 
   EventHistory(Loop& loop, Store& store);
 
-  void note_takeover(const ClusterRecord& cluster);
-  void note_decision(const ClusterMap& before, const ClusterMap& after);
+  void note_takeover(const ClusterMap& cluster);
+  // Each new one, however it came: a coordinator may read its decision in etcd before the write is answered.
+  void note_map(const ClusterMap& after);
   void note_progress(const Plan& plan, const Graph& graph, const Progress& progress);
   // Of the machines and of that run, oldest first.
   std::vector<Event> events(RunId run) const;
@@ -39,6 +40,7 @@ class EventHistory {
 
   Loop& loop_;
   Store& store_;
+  ClusterMap told_;
   std::vector<Event> events_;
   std::map<RunId, Watched> runs_;
   bool loaded_ = false;
