@@ -1,0 +1,11 @@
+# 1641: A replay of a run that has forked is audited, and computed again, from the other history's input
+
+**Open.** A run is replayed in one history, which then becomes the fork. Once the fork has been deleted, as `recover` advises, the replay's audit says `different`. One rotten round fails it as not deterministic. If its output is erased, `read` exits 0 with other bytes than were saved, under a clean status. If etcd's snapshot knew the feed's epoch, as in [1200](1200-forced-seal-replaced-acknowledged-rounds.md), the audit says `different` even while the fork is there.
+
+**Promise.** Saved rounds are never changed, and the audit of a sound run never says `different`.
+
+**Cause.** `other_history` asks only whether the lender's `seen` includes the replay's `lender_stamp`. `overrule` adds all that a deleted fork had seen, and in the second case both histories have that stamp. Guests go by the host's `rivals` too ([1271](1271-guests-failed-after-a-harmless-restore.md)), and replays do not.
+
+**Test.** `tests/system/recovery/replay_of_a_forked_run_keeps_its_bytes.py`.
+
+**Found by** a tester of the operator's tools.
