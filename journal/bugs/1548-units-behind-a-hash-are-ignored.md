@@ -1,11 +1,16 @@
-# 1548: Units and frames in a header behind a `#` are ignored in silence
+# 1548: Units and frames in a header behind a `#` were ignored in silence
 
-**Open.** Under `# time field ra(hrs) dec`, hours pass for degrees, with exit code 0. So it is with `ra(radian)` and `east(kilometres)`. Under `# dish latitude longitude height`, a wide array's degrees pass for metres. `# time field dec ra equinox 2000` has the angles swapped.
+**How it showed.** Under `# time field ra(hrs) dec`, hours passed for degrees, with exit code 0. So it was with `ra(radian)` and `east(kilometres)`. Under `# dish latitude longitude height`, a wide array's degrees passed for metres. `# time field dec ra equinox 2000` had the angles swapped.
 
 **Promise.** A header may stand behind a `#`, and what could be read in two ways is refused (docs/correlator.md).
 
-**Cause.** `contradicts` knows only twelve other units, and takes the axes of every frame for the usual ones. `remark_in` drops a comment with a number. This remains of [1476](1476-header-behind-a-hash-is-ignored.md).
+**Cause.** `contradicts` knew only twelve other units, and took the axes of every frame for the usual ones. `remark_in` dropped a comment with a number. This remained of [1476](1476-header-behind-a-hash-is-ignored.md).
 
-**Test.** `radio/tests/system/correlator/unit_in_a_comment_is_never_ignored.py`
+**Fix.** A table is read first, and then each comment is held against how it was read: in which frame, and with which forms of angle (`radio/correlator/remarks`). In a list of columns, a unit must be one that the column was read in, so an unknown one is refused.
+That also covers `# positions in km`, `# equinox B1950`, astropy's `unit: km`, `real imag` over gains, a second header among the rows, and `ra(hms)` over a lone number.
+
+**Cost.** A harmless comment that looks like one of those must be reworded. The message quotes it. A sentence that states a unit in words that are not listed is still passed over.
+
+**Test.** `radio/tests/system/correlator/unit_in_a_comment_is_never_ignored.py`, and `radio/tests/unit/remarks_test.cpp`.
 
 **Found by** a tester of the fixes to the sources.

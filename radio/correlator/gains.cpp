@@ -1,9 +1,24 @@
 #include "radio/correlator/gains.hpp"
 
+#include <set>
+
 #include "radio/correlator/layout.hpp"
-#include "radio/correlator/table.hpp"
+#include "radio/correlator/remarks.hpp"
 
 namespace tidelock::radio {
+namespace {
+
+Reading reading_of(std::vector<Column> columns, const std::vector<std::string>& header) {
+  columns[1].units = words_of("last firstlast range index number no s");
+  columns[2].units = words_of("linear voltage factor phase");
+  columns[3].units.emplace_back("degree");
+  columns[2].titles.emplace_back("gains");
+  columns[3].titles.emplace_back("phases");
+  return {columns, words_of("real imag imaginary re im freq frequency delay power"),
+          joined(kRadians, words_of("db decibels percent turns cycles")), header};
+}
+
+}  // namespace
 
 void set_channels(Correction& correction, std::string_view range, std::size_t channels) {
   const std::size_t dash = range.find('-');
@@ -21,7 +36,10 @@ std::vector<Correction> parse_gains(const std::string& text, const std::string& 
                                        {{"channel", "channels", "chan"}},
                                        {{"gain", "amplitude", "amp"}},
                                        {{"phase"}, kDegrees}};
-  for_each_row(text, path, ShortRows::allowed, [&](const Row& row) {
+  std::set<std::vector<std::string>> headers;
+  const auto remarks = for_each_row(text, path, ShortRows::allowed, [&](const Row& written) {
+    const Row row = written.with_titles(columns, 3);
+    headers.insert(row.titles);
     const std::vector<std::string> words = row.in_order(columns, 3);
     insist(words.size() == 3 || words.size() == 4, "write ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
     Correction correction = {.tag = Correction::kTag,
@@ -34,6 +52,7 @@ std::vector<Correction> parse_gains(const std::string& text, const std::string& 
       corrections.push_back(correction);
     }
   });
+  for (const auto& header : headers) check_remarks(remarks, path, reading_of(columns, header));
   insist(!corrections.empty(), fmt::format("{} has no gains; write a line for each: ANTENNA CHANNEL GAIN", path));
   return corrections;
 }

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "radio/correlator/angles.hpp"
-#include "radio/correlator/table.hpp"
+#include "radio/correlator/remarks.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -82,6 +82,7 @@ class LayoutReader {
   void add(Row row) {
     insist(places_.size() < kMaxInputs, fmt::format("give at most {} antennas", kMaxInputs));
     has_header_ = !row.titles.empty();
+    header_ = row.titles;
     if (!has_header_) give_titles(row);
     is_pyuvdatas_ = has_header_ && row.titles.size() == 5 && row.find(kNames.front()) && row.find(kNames.back());
     places_.push_back(place_in(row));
@@ -103,6 +104,38 @@ class LayoutReader {
     return std::move(file_);
   }
 
+  // X, Y and Z may stand for the axes of any frame.
+  Reading reading() const {
+    const bool is_local = !is_pyuvdatas_ && !are_in_itrf(places_);
+    const LayoutFrame frame = frame_.value_or(is_local ? LayoutFrame::enu : LayoutFrame::itrf);
+    const auto metres = joined(kMetres, words_of("metre meter offset pos position"));
+    const auto degrees = joined(kDegrees, words_of("d dd degree wgs84"));
+    const auto lengths = words_of(
+        "km kms kilometre kilometres kilometer kilometers cm centimetres centimeters mm millimetres millimeters ft "
+        "foot "
+        "feet inches yards miles ns nsec nanoseconds wavelengths lambda");
+    if (frame == LayoutFrame::wgs84) {
+      return {{{words_of("latitude lat north n"), degrees},
+               {words_of("longitude lon long east e"), degrees},
+               {words_of("height h altitude alt elevation elev up z"), metres}},
+              words_of("west"),
+              joined(lengths, kRadians),
+              header_};
+    }
+    if (frame == LayoutFrame::enu) {
+      return {{{words_of("east e easting x"), metres},
+               {words_of("north n northing y"), metres},
+               {words_of("up u height heights h altitude alt elevation elev z"), joined(metres, {"enu", "local"})}},
+              words_of("latitude lat longitude lon long west south down"),
+              joined(lengths, {"itrf", "ecef"}),
+              header_};
+    }
+    Reading reading = {{}, words_of("latitude lat longitude lon long east north"), lengths, header_};
+    for (const Column& axis : kAxes[1].columns)
+      reading.columns.push_back({axis.titles, joined(metres, {"itrf", "ecef", "geocentric"})});
+    return reading;
+  }
+
  private:
   void declare(LayoutFrame frame) {
     insist(frame_.value_or(frame) == frame, "the file gives another frame than --layout-frame does; leave that out");
@@ -110,17 +143,10 @@ class LayoutReader {
   }
 
   static std::vector<std::string> titles_behind_hash(const Row& row, std::size_t cells) {
-    std::array<Column, 3> usual = {};
     std::vector<Column> known = kNames;
     known.push_back(kDiameter);
-    for (const Axes& axes : kAxes) {
-      std::ranges::copy(axes.columns, std::back_inserter(known));
-      for (std::size_t axis = 0; axis < usual.size(); ++axis) {
-        std::ranges::copy(axes.columns[axis].titles, std::back_inserter(usual[axis].titles));
-        std::ranges::copy(axes.columns[axis].units, std::back_inserter(usual[axis].units));
-      }
-    }
-    return row.titles_in_remarks(usual, known, cells);
+    for (const Axes& axes : kAxes) std::ranges::copy(axes.columns, std::back_inserter(known));
+    return row.titles_in_remarks(known, cells);
   }
 
   // Ours are NAME A B C, and CASA's X Y Z DIAMETER [PAD ...].
@@ -141,7 +167,7 @@ class LayoutReader {
     const auto has_title = [](const std::string& cell) { return cell.find('=') != std::string::npos; };
     const auto titled = std::ranges::find_if(row.cells, has_title);
     const Words plain(row.cells.begin(), titled);
-    if (!is_casas_) row.titles = titles_behind_hash(row, plain.size());
+    if (!is_casas_) header_ = row.titles = titles_behind_hash(row, plain.size());
     if (row.titles.empty()) row.titles = usual_titles(plain);
     row.titles.resize(plain.size());
     for (std::string& cell : std::span(titled, row.cells.end())) {
@@ -232,6 +258,7 @@ class LayoutReader {
   const bool is_casas_;
   const bool is_frame_given_;
   bool has_header_ = false;
+  std::vector<std::string> header_;             // Or the titles behind a #.
   std::vector<std::array<double, 4>> numbers_;  // Of the lines that begin with four, under no header.
   bool begins_with_name_ = false;
   bool is_pyuvdatas_ = false;
@@ -255,7 +282,8 @@ LayoutFile parse_layout(const std::string& text, const std::string& path, std::o
                         std::optional<LayoutFrame> frame) {
   const Settings settings = settings_in(text, path);
   LayoutReader reader = naming(path, [&] { return LayoutReader(settings, site, frame); });
-  for_each_row(text, path, ShortRows::refused, [&](const Row& row) { reader.add(row); });
+  const auto remarks = for_each_row(text, path, ShortRows::refused, [&](const Row& row) { reader.add(row); });
+  if (!settings.contains("coordsys")) check_remarks(remarks, path, reader.reading());  // CASA's format leaves no doubt.
   return naming(path, [&] { return std::move(reader).finish(); });
 }
 

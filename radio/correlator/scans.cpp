@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <set>
 
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/astrometry.hpp"
-#include "radio/correlator/table.hpp"
+#include "radio/correlator/remarks.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/stages/schedule.hpp"
 
@@ -28,14 +29,48 @@ std::vector<std::string> with_whole_angles(Words words) {
 
 bool fits_a_field(char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::strchr("+-_.", c); }
 
+enum class Form { lone, in_parts, with_unit };
+
+Form form_of(const std::string& angle) {
+  if (angle.find_first_not_of("+-.0123456789eE") == std::string::npos) return Form::lone;
+  return angle.find_first_not_of("+-.0123456789: ") == std::string::npos ? Form::in_parts : Form::with_unit;
+}
+
+// How a row was written.
+struct Forms {
+  std::vector<std::string> header;
+  Form ra;
+  Form dec;
+  auto operator<=>(const Forms&) const = default;
+};
+
+Reading reading_of(std::vector<Column> columns, const Forms& forms) {
+  const auto hours = words_of("h hr hrs hour hours hourangle hms hh hhmmss");
+  const auto degrees = words_of("d deg degs degree degrees");
+  const auto equinox = words_of("j2000 2000 icrs fk5");
+  columns[0] = {joined(columns[0].titles, words_of("t date when ut")), words_of("s sec secs seconds iso yyyymmdd hh")};
+  columns[1] = {joined(columns[1].titles, words_of("src object obj"))};
+  columns[2] = {joined(columns[2].titles, words_of("raj ascension alpha")),
+                joined(forms.ra == Form::lone ? degrees : hours, equinox)};
+  columns[3] = {joined(columns[3].titles, words_of("decj de decl delta")),
+                joined(joined(degrees, equinox), words_of("calibrator target intent"))};
+  if (forms.ra == Form::with_unit) columns[2].units.clear();
+  if (forms.dec == Form::in_parts) columns[3].units = joined(columns[3].units, words_of("dms dd ddmmss"));
+  if (forms.dec == Form::with_unit) columns[3].units.clear();
+  auto other_units = words_of("b1950 1950 19500 b19500 fk4 galactic ecliptic apparent lst");
+  if (forms.ra == Form::lone) other_units = joined(other_units, words_of("hr hrs hour hours hourangle"));
+  if (forms.ra == Form::lone || forms.dec == Form::lone) other_units = joined(other_units, kRadians);
+  return {columns, words_of("l b glon glat az el alt ha lst mjd"), other_units, forms.header};
+}
+
 // A lone number is read as degrees, and a right ascension with colons as hours. A title must not say otherwise.
 void check_units(const Row& row, const Column& ra, const Column& dec) {
   for (std::size_t at = 0; at < row.titles.size(); ++at) {
     const std::string& title = row.titles[at];
     const std::string& cell = row.cells[at];
     if (!begins_as_number(cell) || (!goes_by(ra, title) && !goes_by(dec, title))) continue;
-    const bool is_lone = cell.find_first_not_of("+-.0123456789") == std::string::npos;
-    const bool has_parts = !is_lone && cell.find_first_not_of("+-.0123456789: ") == std::string::npos;
+    const bool is_lone = form_of(cell) == Form::lone;
+    const bool has_parts = form_of(cell) == Form::in_parts;
     insist(
         title.ends_with("ms") ? !is_lone : !(has_parts && goes_by(ra, title) && title.find("deg") != std::string::npos),
         fmt::format("'{}' would not be read in its column's unit; write it as 19h39m25.03s or 294d51m15s", cell));
@@ -87,7 +122,9 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
                                        {{"ra", "raj2000", "rightascension"}, {"deg", "degrees", "hms"}},
                                        {{"dec", "decj2000", "dej2000", "declination"}, kDegrees},
                                        {{"intent", "type"}}};
-  for_each_row(text, path, ShortRows::allowed, [&](const Row& row) {
+  std::set<Forms> forms;
+  const auto remarks = for_each_row(text, path, ShortRows::allowed, [&](const Row& written) {
+    const Row row = written.with_titles(columns, 4);
     const std::vector<std::string> words = row.in_order(columns, 4);
     insist(!words.empty(), fmt::format("write a scan as {}", kScanForms));
     check_units(row, columns[2], columns[3]);
@@ -95,7 +132,12 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
     insist(scans.empty() || divide_up(scans.back().from, clock.integration) < divide_up(scan.from, clock.integration),
            "begin each scan at least an integration after the last");
     scans.push_back(scan);
+    if (scan.intent == Intent::idle) return;
+    const std::vector<std::string> whole = with_whole_angles(Words(words).subspan(1));
+    const bool is_whole = whole[2].find_first_not_of("+-0123456789") == std::string::npos;  // As good as -40:00:00.
+    forms.insert({row.titles, form_of(whole[1]), is_whole ? Form::in_parts : form_of(whole[2])});
   });
+  for (const Forms& each : forms) check_remarks(remarks, path, reading_of(columns, each));
   insist(!scans.empty(), fmt::format("{} has no scans; write a line for each: {}", path, kScanForms));
   return scans;
 }

@@ -44,25 +44,6 @@ Cells without_empty_end(Cells cells) {
   return cells;
 }
 
-// One that is mostly other words is a sentence.
-bool contradicts(const Cells& remark, std::span<const Column> usual) {
-  constexpr std::array kUnits = {"km", "cm", "mm", "ft", "feet", "ns", "rad", "radians", "h", "hr", "hours", "db"};
-  std::vector<std::ptrdiff_t> named;
-  bool has_other_unit = false;
-  for (const std::string& cell : remark) {
-    const std::size_t unit = std::min(cell.size(), cell.find_first_of("([_/"));
-    const auto is_named = [&](const Column& column) {
-      return goes_by(column, title_of(cell)) || goes_by(column, title_of(cell.substr(0, unit)));
-    };
-    const auto column = std::ranges::find_if(usual, is_named);
-    if (column == usual.end() || std::ranges::count(named, column - usual.begin()) > 0) continue;
-    named.push_back(column - usual.begin());
-    has_other_unit |= !goes_by(*column, title_of(cell)) && std::ranges::count(kUnits, title_of(cell.substr(unit))) > 0;
-  }
-  return named.size() >= kFewestColumns && 3 * named.size() >= remark.size() &&
-         (has_other_unit || !std::ranges::is_sorted(named));
-}
-
 // The cells of a line that is all comment, if they could be titles.
 Cells remark_in(const std::string& line) {
   const std::string remark = boost::trim_copy_if(line, boost::is_any_of("# \t"));
@@ -78,7 +59,7 @@ bool goes_by(const Column& column, const std::string& title) {
   });
 }
 
-Cells Row::titles_in_remarks(std::span<const Column> usual, std::span<const Column> known, std::size_t count) const {
+Cells Row::titles_in_remarks(std::span<const Column> known, std::size_t count) const {
   const auto is_known = [&](const std::string& title) {
     return std::ranges::any_of(known, [&](const Column& column) { return goes_by(column, title); });
   };
@@ -86,11 +67,12 @@ Cells Row::titles_in_remarks(std::span<const Column> usual, std::span<const Colu
     Cells found(remark->size());
     std::ranges::transform(*remark, found.begin(), title_of);
     if (found.size() == count && std::ranges::all_of(found, is_known)) return found;
-    insist(!contradicts(*remark, usual), fmt::format("the comment '{}' gives the columns in another order or unit; "
-                                                     "make it a header, with no # and one title for each",
-                                                     fmt::join(*remark, " ")));
   }
   return {};
+}
+
+Row Row::with_titles(std::span<const Column> columns, std::size_t needed) const {
+  return {titles.empty() && cells.size() >= needed ? titles_in_remarks(columns, cells.size()) : titles, cells};
 }
 
 std::optional<std::string> Row::find(const Column& column) const {
@@ -104,10 +86,7 @@ std::optional<std::string> Row::find(const Column& column) const {
 }
 
 Cells Row::in_order(std::span<const Column> columns, std::size_t needed) const {
-  if (titles.empty()) {
-    const Row titled = {titles_in_remarks(columns, columns, cells.size()), cells};
-    return titled.titles.size() < needed ? cells : titled.in_order(columns, needed);
-  }
+  if (titles.empty()) return cells;
   // pandas numbers its rows in a column with no title.
   const Column for_people = {{"", "comment", "comments", "description", "note", "notes", "remark", "remarks"}};
   Cells known;
@@ -139,17 +118,22 @@ bool begins_as_number(const std::string& cell) {
   return first != std::string::npos && std::isdigit(static_cast<unsigned char>(cell[first])) != 0;
 }
 
-void for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
-                  const std::function<void(const Row&)>& take) {
+std::vector<Remark> for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
+                                 const std::function<void(const Row&)>& take) {
   Row row;
   std::optional<char> divider;
   bool has_rows = false;
+  std::vector<Remark> remarks;
+  std::size_t number = 0;
   for_each_raw_line(text, path, [&](const std::string& line) {
     const std::string content = boost::trim_copy(line.substr(0, line.find('#')));
     if (Cells remark = !has_rows && content.empty() ? remark_in(line) : Cells{}; remark.size() >= kFewestColumns)
       row.remarks.push_back(std::move(remark));
     if (!divider || row.titles.size() < kFewestColumns) divider = divider_of(content);  // Or else the header's holds.
     row.cells = without_empty_end(cells_of(content, divider));
+    ++number;
+    if (line.find('#') != std::string::npos && std::ranges::none_of(row.cells, begins_as_number))
+      remarks.push_back({boost::trim_copy_if(line.substr(line.find('#')), boost::is_any_of("# \t")), number, has_rows});
     if (row.cells.empty()) return;
     if (!has_rows && row.cells.size() > row.titles.size() && std::ranges::none_of(row.cells, begins_as_number)) {
       row.titles.resize(row.cells.size());
@@ -167,6 +151,7 @@ void for_each_row(const std::string& text, const std::string& path, ShortRows sh
     has_rows = true;
   });
   insist(has_rows || row.titles.empty(), path + " has no line with a number in it");
+  return remarks;
 }
 
 }  // namespace tidelock::radio

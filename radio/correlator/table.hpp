@@ -22,13 +22,21 @@ struct Row {
   std::vector<std::vector<std::string>> remarks = {};  // The cells of each comment before the first row.
 
   // numpy and many people put a # before the header. These are the titles of a remark that has just one of `known` for
-  // each of `count` cells; or none. Throws BadInput if some other gives the `usual` columns in another order or unit.
-  std::vector<std::string> titles_in_remarks(std::span<const Column> usual, std::span<const Column> known,
-                                             std::size_t count) const;
+  // each of `count` cells; or none.
+  std::vector<std::string> titles_in_remarks(std::span<const Column> known, std::size_t count) const;
+  // With those titles, if it has no others and they are at least `needed`.
+  Row with_titles(std::span<const Column> columns, std::size_t needed) const;
   std::optional<std::string> find(const Column& column) const;
   // The cells as a file with no header would have them, less any empty ones at the end. Throws BadInput if the header
   // lacks one of the first `needed` columns, or has any other.
   std::vector<std::string> in_order(std::span<const Column> columns, std::size_t needed) const;
+};
+
+// A line that is all comment, or the comment after a header.
+struct Remark {
+  std::string text;
+  std::size_t line = 0;
+  bool is_among_rows = false;
 };
 
 // Its letters and digits, in lower case: "East (m)" and "east_m" are both "eastm".
@@ -40,8 +48,8 @@ enum class ShortRows { allowed, refused };
 
 // Cells are divided by semicolons, commas, tabs or spaces, and may be quoted. A first row in which nothing begins as a
 // number is a header, or a caption if a longer such row follows. `#` starts a comment. It puts the file and the line
-// before the complaints of `take`.
-void for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
-                  const std::function<void(const Row&)>& take);
+// before the complaints of `take`. Returns the comments, for check_remarks().
+[[nodiscard]] std::vector<Remark> for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
+                                               const std::function<void(const Row&)>& take);
 
 }  // namespace tidelock::radio

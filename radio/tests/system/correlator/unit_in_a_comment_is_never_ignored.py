@@ -2,7 +2,6 @@
 """A header behind a # gives other units than the usual, or another order. It must be obeyed, or the file be refused.
 With --control it has no # before it."""
 # Bug: 1548
-# Open: always
 import sys
 
 from support.lab import START, Lab, tl

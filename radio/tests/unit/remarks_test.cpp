@@ -1,0 +1,74 @@
+// A comment that is no header either agrees with how its table is read, or has the file refused.
+#include <gmock/gmock.h>
+
+#include "radio/correlator/design.hpp"
+#include "radio/correlator/gains.hpp"
+#include "radio/correlator/layout_file.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+using Parse = void (*)(const std::string&);
+using Comments = std::initializer_list<std::string>;
+
+void layout(const std::string& text) { parse_layout(text, "f"); }
+void degrees(const std::string& text) { parse_layout(text, "f", {}, LayoutFrame::wgs84); }
+void gains(const std::string& text) { parse_gains(text, "f", {"a"}, 8); }
+void schedule(const std::string& text) {
+  Design design = {.layout = spiral_layout(2, 100)};
+  complete(design);
+  parse_schedule(text, "f", design.clock());
+}
+
+void expect(Parse parse, const std::string& rows, Comments refused, Comments harmless) {
+  for (const std::string& comment : refused) {
+    EXPECT_THAT([&] { parse(fmt::format("# {}\n{}", comment, rows)); },
+                testing::ThrowsMessage<BadInput>(testing::HasSubstr("f:1: the comment '" + comment)));
+  }
+  for (const std::string& comment : harmless) EXPECT_NO_THROW(parse(fmt::format("# {}\n{}", comment, rows))) << comment;
+}
+
+TEST(Remarks, OfALayout) {
+  expect(layout, "a 0 0 0\nb 100 20 0\n",
+         {"dish lat lon alt", "name east(furlongs) north(furlongs) up(furlongs)", "name east_km north_km up_km",
+          "name EastKm NorthKm UpKm", "name east/km north/km up/km", "east north up, in feet", "Positions in km",
+          "units: ns", "name northing easting elevation", "name x(north) y(east) z(up)", "name west north up",
+          "1 name 2 north 3 east 4 up", "name north east up, as of 2026-05-12", "dish x y z (ECEF offsets)"},
+         {"dish east north up", "site: lat -30.7 lon 21.4 height 1050", "lat=52 lon=6 height=10",
+          "Positions 3 km from the road", "Positions converted from feet", "name east north up (surveyed in 2026)",
+          "the north east arm", "dish, E [m], N [m], U [m]", "cable lengths in feet", "east/north/up"});
+  expect(degrees, "a 30 21 0\nb 30.001 21 0\n", {"dish lon lat height", "dish lat(rad) lon(rad) height"},
+         {"dish lat(deg) lon(deg) height(m)"});
+  expect(layout, "name north east up\na 0 0 0\n", {"- {name: east, unit: km, datatype: float64}"},
+         {"- {name: east, unit: m, datatype: float64}", "east north up"});
+}
+
+TEST(Remarks, OfASchedule) {
+  expect(
+      schedule, "+0 a 13.5 -20.5\n",
+      {"time src ra(hms) dec", "time src ra dec(dms)", "time field ra_hrs dec", "RA in hours, Dec in degrees",
+       "time field l b", "time field lambda beta", "time field ra dec (B1950)", "equinox B1950", "t src dec ra",
+       "time(min) field ra dec", "time(SAST) field ra dec", "Galactic coordinates", "angles are radians"},
+      {"time field ra dec equinox 2000", "time(s) field ra(J2000) dec(J2000)", "The target sets in two hours",
+       "A field in the galactic plane", "RA and Dec in degrees", "+0 target 10 20", "start_time field_name ra dec x"});
+  expect(schedule, "+0 a 13:30:00 -20\n", {"Columns: time field ra(deg) dec"},
+         {"RA in hours, Dec in degrees", "time field ra(hrs) dec(dd:mm:ss)"});
+  EXPECT_THROW(schedule("# time field ra(deg) dec\n+0 a 13:30:00 -20\n"), BadInput);
+  expect(schedule, "+0 a 1.5rad -0.5rad\n", {}, {"time field ra(radian) dec(radian)"});
+}
+
+TEST(Remarks, OfGains) {
+  expect(gains, "a 3 0.5 1\n",
+         {"antenna channel real imag", "antenna channel gain(dB) phase", "phases in radians", "ant freq gain phase"},
+         {"Gains of 2026-05-12", "antenna channel(s) gain(linear) phase(deg)"});
+}
+
+TEST(Remarks, AmongTheRowsOrAfterAHeaderCountToo) {
+  EXPECT_THROW(layout("# name east north up\na 0 0 0\n# name north east up\nb 20 100 0\n"), BadInput);
+  EXPECT_THROW(layout("name east north up  # all in km\na 0 0 0\n"), BadInput);
+  EXPECT_NO_THROW(layout("# name north east up\na 0 0 0\n# name north east up\nb 20 100 0\n"));
+  EXPECT_NO_THROW(layout("a 0 0 0\n# north east, up the hill\nb 100 20 0\n"));
+}
+
+}  // namespace
+}  // namespace tidelock::radio
