@@ -7,8 +7,8 @@
 #include <casacore/measures/Measures/Stokes.h>
 #include <casacore/ms/MeasurementSets/MSColumns.h>
 #include <casacore/ms/MeasurementSets/MeasurementSet.h>
-#include <casacore/tables/DataMan/StandardStMan.h>
 #include <casacore/tables/DataMan/TiledColumnStMan.h>
+#include <casacore/tables/DataMan/TiledShapeStMan.h>
 #include <casacore/tables/Tables/SetupNewTab.h>
 
 #include <algorithm>
@@ -32,17 +32,23 @@ std::unique_ptr<MS> create(const std::string& path, ssize_t products, ssize_t ch
   MS::addColumnToDesc(columns, MS::WEIGHT_SPECTRUM, shape, casacore::ColumnDesc::FixedShape);
   columns.rwColumnDesc("FLAG").setShape(shape);
   for (const char* column : {"WEIGHT", "SIGMA"}) columns.rwColumnDesc(column).setShape(IPosition{products});
+  std::vector<casacore::String> scalars = columns.columnNames().tovector();
+  const auto is_array = [&](const casacore::String& name) { return columns.columnDesc(name).isArray(); };
+  scalars.erase(std::remove_if(scalars.begin(), scalars.end(), is_array), scalars.end());
+  columns.defineHypercolumn("TiledScalars", 1, Vector<casacore::String>(scalars));
 
+  // Every column is tiled, since only tiles are kept apart from their index, as StandIn needs.
   casacore::SetupNewTable setup(path, columns, casacore::Table::NewNoReplace);
-  setup.bindAll(casacore::StandardStMan(256 * 1024));
-  // Tiled columns take all of an integration's rows at once, and the others one at a time.
+  setup.bindAll(casacore::TiledColumnStMan("TiledScalars", IPosition{4096}));
+  setup.bindColumn("FLAG_CATEGORY",
+                   casacore::TiledShapeStMan("TiledFLAG_CATEGORY", IPosition{products, channels, 1, 8}));
   const auto tile = [&](const std::string& column, const IPosition& cell, ssize_t rows) {
     setup.bindColumn(column, casacore::TiledColumnStMan("Tiled" + column, cell.concatenate(IPosition{rows})));
   };
   for (const char* column : {"DATA", "WEIGHT_SPECTRUM", "FLAG"}) tile(column, shape, 32768 / channels);
   for (const char* column : {"WEIGHT", "SIGMA"}) tile(column, IPosition{products}, 8192);
   tile("UVW", IPosition{3}, 8192);
-  auto set = std::make_unique<MS>(setup);
+  auto set = std::make_unique<MS>(setup, casacore::TableLock(casacore::TableLock::NoLocking));
   set->createDefaultSubtables(casacore::Table::New);
   casacore::MSMainColumns(*set).setUVWRef(casacore::Muvw::J2000);
   return set;

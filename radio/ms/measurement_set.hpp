@@ -53,7 +53,8 @@ class MeasurementSet {
     std::vector<double> exposures;  // The seconds that went into a value, as the mean of those that are not flagged.
   };
 
-  MeasurementSet(const std::string& path, const Description& description);  // The path must not exist.
+  // The path must not exist. It is for the caller to lock the set.
+  MeasurementSet(const std::string& path, const Description& description);
   ~MeasurementSet();  // Unless it was closed, this leaves the files alone, since a write may just have failed.
   static std::map<std::string, std::string> keywords_of(const std::string& path);  // None if it cannot be read.
 

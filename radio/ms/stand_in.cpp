@@ -5,19 +5,18 @@
 #include <cstdio>
 #include <fstream>
 
-#include "linux/os/fd.hpp"
-
 namespace tidelock::radio {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The headers of the tables that get more rows.
+constexpr const char* kLock = "table.lock";
+
+// All of the tables that change, but for the tiles and the lock.
 bool is_rewritten(const fs::path& file) {
-  const std::string name = file.filename();
   const fs::path table = file.parent_path();
-  return (table.empty() || table == "FIELD" || table == "HISTORY") && !name.starts_with("table.f0") &&
-         name.find("_TSM") == std::string::npos;
+  if (table.empty()) return file != kLock && file.string().find("_TSM") == std::string::npos;
+  return table == "FIELD" || table == "HISTORY" || table == "OBSERVATION";
 }
 
 int swap_names(const fs::path& one, const fs::path& other) {
@@ -41,6 +40,13 @@ StandIn::StandIn(const fs::path& set)
   if (!can_link_and_swap(aside_)) aside_ = set_;
 }
 
+void StandIn::lock() {
+  if (lock_) return;
+  lock_ = Fd(or_fail(open((aside_ / kLock).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), "lock " + set_.string()));
+  const struct flock first_byte = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1};
+  or_fail(fcntl(lock_.get(), F_OFD_SETLK, &first_byte), "lock " + set_.string());
+}
+
 void StandIn::take_its_place() const {
   fs::create_directory(aside_);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(set_)) {
@@ -56,12 +62,13 @@ void StandIn::take_its_place() const {
   or_fail(swap_names(set_, aside_), "move " + set_.string());
 }
 
-void StandIn::during(const std::function<void()>& write) const {
-  if (aside_ == set_) return write();
+void StandIn::during(const std::function<void()>& write) {
+  if (aside_ == set_) return write(), lock();
   const bool is_new = !fs::exists(set_);
   try {
     if (!is_new) take_its_place();
     write();
+    lock();
   } catch (const std::exception&) {
     std::error_code ignored;
     fs::remove_all(aside_, ignored);

@@ -4,7 +4,6 @@
 strace sends SIGKILL when `ms` is about to swap two names at the end of a write. Whole columns are then read, in
 another process, and must be the first rows of the night's. With --control it is not killed."""
 # Bug: 1622
-# Open: always
 import shutil
 import subprocess
 import sys

@@ -4,7 +4,6 @@
 While `ms --follow` waits for more, another program adds the columns for imaging to its set, as a calibration does. That
 should wait. In the end the set must have the whole night. With --control the program starts once `ms` has ended."""
 # Bug: 1620
-# Open: always
 import os
 import sys
 import time
