@@ -6,14 +6,15 @@ A run whose stage is not deterministic has ended. The three machines that hold i
 
 **Cause.** `AppendSession::restore` stores the new frames unchecked, though the node's records have a fingerprint of each round. The node's own fingerprints went with its machine. A returning holder is then released without its copy being compared. `settle_known_rounds` likewise skips the comparison when the holders are away, or take over a second.
 
-**Fix.** Sealed rounds of an output that follows from a plugin's node are not computed again while one of their holders is away and not forgotten (`awaited_originals`). So nothing takes the originals' place, and none is released.
+**Fix.** Frames that are computed again are compared with the node's records: see [1460](1460-erased-output-returns-with-other-bytes.md). A copy of those goes to a machine that does not hold the node's output, if there is one.
+Sealed rounds wait for a holder that is away, and not forgotten, only if their stretch's record is away too (`awaited_originals`).
 
-**Not chosen.** The records' fingerprints may be on the very machines that are away. To compare when a holder returns is too late for whoever has read meanwhile.
+**What failed.** The first fix had all of a plugin's output wait for holders that were away. A sound plugin's rounds could then not be read, against the promise that they are computed again.
 
-**Cost.** A sound plugin pays too: those rounds cannot be read until a holder returns, or all that are away are forgotten. Built-in stages are computed again as before.
+**Not chosen.** To compare when a holder returns is too late for whoever has read meanwhile.
 
-**What is left.** Frames that are computed again are still compared with nothing: see [1460](1460-erased-output-returns-with-other-bytes.md). The comparison that `settle_known_rounds` skips changes no saved round, and is as it was.
+**Cost.** A sound plugin's rounds still wait if the machines with their records are away as well, which takes a fourth. The comparison that `settle_known_rounds` skips changes no saved round, and is as it was.
 
-**Test.** `tests/system/logs/recomputation_changes_no_saved_round.py`.
+**Tests.** `tests/system/logs/recomputation_changes_no_saved_round.py`. In `tests/sim/logs/plugins_output_test.cpp`, `OutputDoesNotWaitForHoldersThatAreAway` fails under the first fix.
 
 **Found by** a tester of the core.

@@ -1,13 +1,34 @@
 # 1460: Erased output is computed again with other bytes
 
-**Open.** A run whose stage is not deterministic has ended, and every copy of its output is erased. The output is computed again, and `read` exits 0 with other bytes.
+A run whose stage is not deterministic had ended, and every copy of its output was erased. The output was computed again, and `read` exited 0 with other bytes.
 
 **Promise.** A saved round is never changed. A stage that gives other bytes on a replay fails the run.
 
-**Cause.** `AppendSession::restore` stores the new frames unchecked, though the node's records have a fingerprint of each round. By the code, the last rounds of an abandoned tail (`coordinator/logs/catch_up`) are made again unchecked too, and no record need cover those.
+**Cause.** The log's head compares a replay with the saved copies. With none left it stored the new frames unchecked, though the node's records have a fingerprint of each round.
+The last rounds of an abandoned tail were made again unchecked too.
 
-**A fix to try.** Hand the node the fingerprints of each stretch that is computed again, so that `node/audit.hpp` stops it before a frame leaves. Nothing has been tried yet.
+**Fix.** A frame that follows from a plugin takes the place of a saved one only if an earlier execution left the same fingerprint (`agent/cell/replay_check`).
 
-**Test.** `tests/system/logs/erased_output_never_returns_with_other_bytes.py`.
+- The frames wait in the output's ring until the agent has compared them with the node's records. A difference fails the run, and status names the rounds as lost.
+- Rounds that no record has are first run as a trial, whose frames are thrown away. The graph starts again, with new processes for the plugins, and is compared with the trial.
+- An abandoned tail's ceiling may be hours ahead, so its trial lasts one second.
+- The writer tells the head which rounds it checks. The head refuses the others, should they go missing while a cell runs, and that cell starts again.
+
+In the simulator, a third of the graphs now have a node that passes for a plugin's.
+
+**Not chosen.**
+
+| option | why not |
+|---|---|
+| Give up the rounds that no record has. | A node that moves forgets the beginning of its stretch, and a power cut takes the last one. So a sound plugin would lose saved rounds in nearly every such loss. |
+| Hand the fingerprints to the node, for `node/audit.hpp`. | Its table has 65,536 rounds, and a replay may have millions. |
+| Keep a digest of each segment in the plan. | Nothing could be stored before the whole segment had been computed, and a head that dies leaves no digest. |
+
+**What nothing can show.** If the copies and the fingerprints of a round are all gone, nothing is left of the first time. A stage that then agrees with itself, and with every record on the way, is believed.
+
+**Cost.** Only where output that follows from a plugin is computed again. Rounds with no record are computed twice. An abandoned tail's output goes on a second later, and every node goes back for it.
+The plugins' nodes count a restart at each of those rewinds. The wire has a field more: an empty set in a feed's messages.
+
+**Tests.** `tests/system/logs/erased_output_never_returns_with_other_bytes.py`, and `tests/sim/logs/plugins_output_test.cpp`.
 
 **Found by** a tester of the core, as a case of bug 1400.

@@ -28,6 +28,8 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   options.rounds = large_frames ? random.between(10, 30) : random.between(60, 500);
   const auto draw_graph = crowded ? draw_crowded_graph : draw_small_graph;
   scenario.graph = parse_graph(draw_graph(random, options.machines, most_frame_bytes), "hunt.toml", catalog);
+  // It is as deterministic as the others, but the cluster must not count on that.
+  scenario.graph.nodes[options.rounds / 3 % scenario.graph.nodes.size()].from_plugin = options.rounds % 3 == 0;
   scenario.storm = random.between(2s, 9s);
   scenario.erasure = random.chance(0.08);
   scenario.lasting = !scenario.erasure && options.machines >= 3 && random.chance(0.1);

@@ -47,7 +47,9 @@ Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesi
   for (int i = 0; i < 3; ++i) {  // Few, so that runs share them.
     const std::string text = draw_small_graph(random_, cluster.machines().size(), 32);
     spdlog::debug("{}", text);
-    graphs_.push_back(std::make_shared<Graph>(parse_graph(text, "hunt.toml", cluster.workload().catalog)));
+    Graph graph = parse_graph(text, "hunt.toml", cluster.workload().catalog);
+    graph.nodes[text.size() / 3 % graph.nodes.size()].from_plugin = text.size() % 3 == 0;
+    graphs_.push_back(std::make_shared<Graph>(std::move(graph)));
   }
   // Such a folder must be refused (journal, bug 170). The operator then does as the agent says, and empties it.
   for (SimMachine& machine : cluster.machines()) {

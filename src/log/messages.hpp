@@ -11,10 +11,11 @@ struct Sender {
   // Of a source that an agent started. A head takes only the one that its own agent gave out last, which fences the
   // rest.
   std::uint64_t token = 0;
-  HostId host = 0;  // Of any other, if it is to draw the head there.
-  TL_FIELDS(token, host)
-
+  HostId host = 0;      // Of any other, if it is to draw the head there.
   std::string machine;  // Not sent: where that source was started. It stands by while the head is elsewhere.
+  // Its frames for these rounds of an output may not be those of the first time, so they replace no saved one.
+  RoundSet unchecked;
+  TL_FIELDS(token, host, unchecked)
 };
 
 // Writer to head. The body is whole frames, perhaps none. Each Append follows on from the last.

@@ -37,6 +37,9 @@ class FingerprintRing {
     fingerprint(step.ports, before_wrap, ring_.first(next_));
   }
 
+  // The node must be held within kMostRoundsInAStep of that round.
+  std::uint32_t at(Round round) const { return ring_[round % ring_.size()]; }
+
   // The beginning of that stretch's record, as far as the node has got.
   std::vector<std::byte> begin_record(StretchId id) const {
     Rounds rounds = known().within({stretches_.end_of(id - 1), stretches_.end_of(id)});

@@ -2,9 +2,17 @@
 
 #include <cstring>
 
+#include "agent/cell/replay_check.hpp"
 #include "core/bulk_copy.hpp"
 
 namespace tidelock {
+namespace {
+
+RoundSet unchecked_by(const ReplayCheck* check) {
+  return (check != nullptr ? check->rounds() : RoundSet{}).missing({0, kForever});
+}
+
+}  // namespace
 
 ReadAhead::ReadAhead(LogAccess access, LogId log, Rounds rounds, Round committed, Task on_frames)
     : loop_(access.loop), reader_(access, log), unread_(rounds), next_(rounds.first), on_frames_(std::move(on_frames)) {
@@ -83,11 +91,12 @@ void FeedPump::pump() {
   frames_.top_up();
 }
 
-OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
-                       std::function<void(const Refused&)> on_refused)
+OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, bool may_differ,
+                       ReplayCheck* check, std::function<void(const Refused&)> on_refused)
     : ring_(ring),
       end_(access.directory.ended() ? access.directory.logs[log].owed_end : kForever),
-      writer_(access, log, ring.read(), window_bytes) {
+      check_(check),
+      writer_(access, log, ring.read(), window_bytes, {.unchecked = may_differ ? unchecked_by(check) : RoundSet{}}) {
   writer_.on_acked = [this](const Acked&) { pump(); };
   writer_.on_refused = std::move(on_refused);
 }
@@ -95,16 +104,24 @@ OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t windo
 void OutputPump::pump() {
   const std::size_t frame_bytes = ring_.place().frame_bytes;
   while (writer_.end() < end_) {
-    const Round count = std::min(std::min(ring_.written(), end_) - writer_.end(), writer_.room());
+    Round end = std::min(ring_.written(), end_);
+    if (check_ != nullptr) {
+      end = check_->examine({ring_.read(), end});
+      if (check_->is_trial()) return free_slots(end);
+    }
+    const Round count = std::min(end - writer_.end(), writer_.room());
     if (count == 0) return;
     writer_.push(Buffer::build(count * frame_bytes, [&](std::span<std::byte> frames) {
       for (Round i = 0; i < count; ++i)
         std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);
     }));
-    ring_.publish_read(writer_.end());
-    ring_.notify_writer();
+    free_slots(writer_.end());
   }
-  ring_.publish_read(ring_.written());
+  free_slots(ring_.written());
+}
+
+void OutputPump::free_slots(Round end) {
+  ring_.publish_read(end);
   ring_.notify_writer();
 }
 

@@ -9,6 +9,8 @@
 
 namespace tidelock {
 
+class ReplayCheck;
+
 // Reads a log ahead of its user, so that a trip to the log is never between a node and its next frame.
 class ReadAhead {
  public:
@@ -56,13 +58,17 @@ class FeedPump {
 
 class OutputPump {
  public:
-  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
+  // If its frames `may_differ` from the first time's, they replace only the rounds of `check`, which may be null.
+  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, bool may_differ, ReplayCheck* check,
              std::function<void(const Refused&)> on_refused);
   void pump();
 
  private:
+  void free_slots(Round end);
+
   Ring ring_;
   Round end_;  // An output of a run that has ended gets only what it is owed.
+  ReplayCheck* check_;
   LogWriter writer_;
 };
 

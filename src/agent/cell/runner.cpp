@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "cluster/checked_rounds.hpp"
+
 namespace tidelock {
 namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
@@ -117,6 +119,7 @@ void Runner::end_cell(Generation began, Cell& cell) {
   note_fetched(*cell.path);
   cell.path->count_links(links_);
   cell.path.reset();
+  cell.checks.clear();
   cut_taker_.end(began);
   auditor_.reset();
 }
@@ -146,6 +149,10 @@ void Runner::enter_generation() {
   }
   if (broken_ == entered_) on_news_();
   supervisor_.employ(mine, plan_);
+  // What a stage takes from its process would be the same in a trial and after it.
+  for (const NodeId node : rounds_to_check(plan_, *graph_).empty() ? std::vector<NodeId>{} : mine) {
+    if (graph_->nodes[node].from_plugin && plan_.starts_anew(node)) supervisor_.renew(node);
+  }
   if (!fresh.nodes.empty()) cells_[entered_] = std::move(fresh);
 }
 
@@ -154,7 +161,23 @@ bool Runner::can_begin(const Cell& cell) const {
     const Round cut = plan_.cuts[part];
     if (cut != plan_.blank_cut() && checkpoints_.find(cut, nodes).size() < nodes.size()) return false;
   }
-  return has_lenders();
+  return has_lenders() && (shelves_ || rounds_to_check(plan_, *graph_).empty());
+}
+
+void Runner::begin_checks(Cell& cell, const Wiring& wiring) {
+  cell.checks.clear();
+  const CheckedRounds checked = rounds_to_check(plan_, *graph_);
+  std::erase_if(trials_, [&](const auto& trial) { return !checked.contains(trial.first); });
+  for (const auto& [log, rounds] : checked) {
+    if (!wiring.logs.contains(log)) continue;
+    const NodeId node = graph_->log(log).node;
+    const ReplayCheck::Subject subject{log, node, supervisor_.stretches_of(node), rounds,
+                                       std::bind_front(&FingerprintRing::at, supervisor_.fingerprints_of(node))};
+    const ReplayCheck::Listener listener{[this] { pump(); }, std::bind_front(&Runner::output_differs, this, log),
+                                         std::bind_front(&Runner::note_broken, this, entered_)};
+    cell.checks.try_emplace(log, access_.loop, access_.network, plan_, subject, shelves_.value(), trials_[log],
+                            listener);
+  }
 }
 
 void Runner::begin_cell(Cell& cell) {
@@ -163,9 +186,10 @@ void Runner::begin_cell(Cell& cell) {
                                     [this](LogId log, Round round) {
                                       findings_.add({round, Discrepancy::Kind::output, graph_->log(log).node});
                                     }};
+  Wiring wiring(*graph_, shape_, plan_, access_.self, host_.history_budget_bytes());
+  begin_checks(cell, wiring);
   cell.path =
-      std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
-                                 Wiring(*graph_, shape_, plan_, access_.self, host_.history_budget_bytes()), listener);
+      std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_, std::move(wiring), cell.checks, listener);
   cell.last = entered_;
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) cell.path->set_schedule_origin(schedule_.origin);
   cut_taker_.begin(entered_, cell.path->assignments());
@@ -234,6 +258,13 @@ void Runner::pump() {
 }
 
 void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
+  const bool lacked_shelves = !std::exchange(shelves_, directive.shelves);
+  if (shelves_ && lacked_shelves) follow_plan();
+  for (auto& [began, cell] : cells_) {
+    for (auto& [log, check] : cell.checks) {
+      if (shelves_) check.note_shelves(*shelves_);
+    }
+  }
   if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
   for (DataPath* path : paths()) {
     path->set_ceiling(std::min(directive.ceiling, kForever));
@@ -265,12 +296,13 @@ Duration Runner::schedule_age() const {
 }
 
 void Runner::output_refused(Generation began, LogId log, const Refused& refused) {
-  if (refused.reason == Refusal::conflict) {
-    return fail(
-        fmt::format("node {} is not deterministic: on a replay, round {} of output {} differs from what was saved",
-                    suspects(*graph_, graph_->log(log).node), refused.round, graph_->log(log).name));
-  }
+  if (refused.reason == Refusal::conflict) return output_differs(log, refused.round);
   note_broken(began);  // The log was sealed without its holders, so the rounds in between must be made again.
+}
+
+void Runner::output_differs(LogId log, Round round) {
+  fail(fmt::format("node {} is not deterministic: on a replay, round {} of output {} differs from what was saved",
+                   suspects(*graph_, graph_->log(log).node), round, graph_->log(log).name));
 }
 
 void Runner::fail(std::string reason) {

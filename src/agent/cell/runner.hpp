@@ -49,6 +49,7 @@ class Runner {
   // It is remembered from when its processes are started until the generation after its end.
   struct Cell {
     std::map<PartId, std::vector<NodeId>> nodes;
+    ReplayChecks checks;
     std::unique_ptr<DataPath> path;  // While it runs.
     Generation last = 0;             // That it began in, or went on into.
     bool broken = false;
@@ -60,6 +61,7 @@ class Runner {
   void end_cell(Generation began, Cell& cell);
   void enter_generation();
   void begin_cell(Cell& cell);
+  void begin_checks(Cell& cell, const Wiring& wiring);
   bool can_begin(const Cell& cell) const;
   void note_broken(Generation began);
   void keep_schedule(Duration age, Incarnation coordinator);
@@ -69,6 +71,7 @@ class Runner {
   void go_on_auditing(const RunDirective& directive);
   void report_audit(RunReport& report) const;
   void output_refused(Generation began, LogId log, const Refused& refused);
+  void output_differs(LogId log, Round round);
   void note_fetched(const DataPath& path);
   void report_cells(RunReport& report);
   void report_links(RunReport& report);
@@ -88,7 +91,9 @@ class Runner {
   std::map<Generation, Cell> cells_;  // By when they began.
   Recorder recorder_;
   Findings findings_;
-  std::optional<Auditor> auditor_;  // For each generation of an audit.
+  std::optional<Auditor> auditor_;             // For each generation of an audit.
+  std::optional<std::vector<Shelf>> shelves_;  // Of the last directive.
+  std::map<LogId, ReplayCheck::Prints> trials_;
   bool has_end_to_record_ = false;
   Generation entered_ = 0;  // The last whose plan it has acted on,
   Generation started_ = 0;  // the last in which all its cells have begun,

@@ -55,6 +55,11 @@ void Supervisor::employ(const std::vector<NodeId>& nodes, const Plan& plan) {
   start_soon();
 }
 
+void Supervisor::renew(NodeId node) {
+  if (Member& member = members_.at(node); member.assigned != 0) member.process.reset();
+  start_soon();
+}
+
 void Supervisor::dismiss() {
   for (auto& [node, member] : members_) {
     member.wanted = false;
@@ -239,10 +244,13 @@ std::optional<Round> Supervisor::round_of(NodeId node, Generation generation) co
   return control.generation >= generation ? std::optional(control.round.load()) : std::nullopt;
 }
 
+FingerprintRing Supervisor::fingerprints_of(NodeId node) const {
+  return {*members_.at(node).memory, is_audited(*graph_, node), stretches_of(node)};
+}
+
 Snapshot Supervisor::unfinished_record(NodeId node, StretchId id) const {
-  const Member& member = members_.at(node);
-  const FingerprintRing ring(*member.memory, is_audited(*graph_, node), stretches_of(node));
-  return make_record(id, node, ring.begin_record(stretches_of(node).containing(member.control().round)));
+  const StretchId stretch = stretches_of(node).containing(members_.at(node).control().round);
+  return make_record(id, node, fingerprints_of(node).begin_record(stretch));
 }
 
 std::vector<NodeReport> Supervisor::report() {

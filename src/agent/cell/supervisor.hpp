@@ -17,6 +17,8 @@ class Supervisor {
 
   // Exactly these nodes run here from now on. The plan says what each has been through elsewhere.
   void employ(const std::vector<NodeId>& nodes, const Plan& plan);
+  // Gives it a new process, if it has run in its present one.
+  void renew(NodeId node);
   // Ends the processes, and keeps their last figures.
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
@@ -31,6 +33,7 @@ class Supervisor {
   std::optional<Round> round_of(NodeId node, Generation generation) const;
   // The record of the stretch that it is in, under that id.
   Snapshot unfinished_record(NodeId node, StretchId id) const;
+  FingerprintRing fingerprints_of(NodeId node) const;  // For as long as it is employed.
   Stretches stretches_of(NodeId node) const { return {stride_, shape_.offset[node]}; }
 
   std::function<void(Snapshot)> on_snapshot;

@@ -1,5 +1,6 @@
 #include "coordinator/checkpoints/stretch_keeper.hpp"
 
+#include "cluster/checked_rounds.hpp"
 #include "log/coverage.hpp"
 
 namespace tidelock {
@@ -9,7 +10,7 @@ constexpr std::size_t kMendedAtOnce = 8;  // Of one node's records.
 
 }  // namespace
 
-void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
+void StretchKeeper::update(const Plan& plan, const Graph& graph, const RunReports& reports) {
   Stock stock{.keepers = Keepers(reports),
               .placement = plan.placement,
               .wanted = plan.stretches_wanted(),
@@ -19,6 +20,11 @@ void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
     if (reports.latest(id) == nullptr) continue;
     for (const StoredStretches& stored : reports.latest(id)->stretches) stock.shelves.push_back({stored, id});
     if (reports.is_leaving(id)) stock.leaving.insert(id);
+  }
+  if (may_differ_.empty()) may_differ_ = follows_from_plugins(graph);
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    if (const NodeId node = graph.log(log).node; may_differ_[node])
+      std::ranges::copy(plan.logs[log].tail.ensemble.machines(), std::back_inserter(stock.output_holders[node]));
   }
   if (stock == stock_) return;
   stock_ = std::move(stock);
@@ -67,8 +73,11 @@ void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const She
   const MachineId source = *std::next(holders.begin(), std::ptrdiff_t(id % holders.size()));
   std::vector<MachineId> staying;
   std::ranges::set_difference(holders, stock_.leaving, std::back_inserter(staying));
-  const MachineId keeper =
-      stock_.keepers.next(stock_.placement[node], staying, {}, stock_.enough, Keepers::Disk::roomy);
+  const auto keeper_but = [&](std::span<const MachineId> others) {
+    return stock_.keepers.next(stock_.placement[node], staying, others, stock_.enough, Keepers::Disk::roomy);
+  };
+  MachineId keeper = stock_.output_holders.contains(node) ? keeper_but(stock_.output_holders.at(node)) : kNoMachine;
+  if (keeper == kNoMachine) keeper = keeper_but({});
   if (keeper != kNoMachine) orders_[{keeper, id, source}].push_back(node);
 }
 

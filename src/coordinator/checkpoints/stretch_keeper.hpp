@@ -11,7 +11,7 @@ namespace tidelock {
 
 class StretchKeeper {
  public:
-  void update(const Plan& plan, const RunReports& reports);
+  void update(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   // Whether every machine that is up has been counted.
   bool ready() const { return stock_.all_in; }
@@ -20,6 +20,7 @@ class StretchKeeper {
   const RoundSet& safe() const { return safe_; }
   const std::vector<Shelf>& shelves() const { return stock_.shelves; }
   bool has_records(NodeId node, Rounds stretches) const;  // Of those that are wanted, on any machine that is up.
+  const RoundSet& records_of(NodeId node) const { return found_.at(node); }
   std::vector<Shelf> shelves_of(const std::vector<NodeId>& nodes) const;
 
   // Whether some record has too few copies, and there is room for another.
@@ -37,12 +38,15 @@ class StretchKeeper {
     RoundSet wanted;
     std::size_t enough = 0;
     bool all_in = false;
+    // Of the nodes that follow from plugins. Their records are needed just when those machines are gone.
+    std::map<NodeId, std::vector<MachineId>> output_holders;
     bool operator==(const Stock&) const = default;
   };
   void assess(NodeId node, const std::vector<const Shelf*>& shelves);
   void order(StretchId id, NodeId node, const std::vector<const Shelf*>& shelves);
 
   Stock stock_;
+  std::vector<bool> may_differ_;  // By node.
   RoundSet complete_;
   RoundSet safe_;
   std::vector<RoundSet> found_;    // By node: the records that there are,

@@ -1,5 +1,6 @@
 #include "coordinator/nodes/recomputation.hpp"
 
+#include "cluster/checked_rounds.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "coordinator/logs/catch_up.hpp"
 
@@ -61,22 +62,25 @@ Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, con
   return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
 
-bool follows_from_a_plugin(const Graph& graph, LogId log) {
-  std::set<NodeId> seen;
-  for (std::vector<NodeId> left{graph.log(log).node}; !left.empty();) {
-    const NodeSpec& node = graph.nodes[left.back()];
-    left.pop_back();
-    if (node.from_plugin) return true;
-    for (const LinkId link : node.inputs) {
-      if (seen.insert(graph.links[link].from).second) left.push_back(graph.links[link].from);
-    }
+// The rounds of the stretches that a machine which is up has the node's record of, or that have yet to leave one.
+RoundSet recorded_rounds(const Plan& plan, const Recomputation::Facts& facts, NodeId node) {
+  const Stretches stretches{plan.stride, facts.cuts.shape().offset[node]};
+  const RoundSet& found = facts.stretches.records_of(node);
+  RoundSet rounds;
+  for (const Rounds run : found.runs()) {
+    if (run.end < kUnfinished) rounds.add({stretches.end_of(run.first - 1), stretches.end_of(run.end - 1)});
   }
-  return false;
+  Round reached = 0;
+  for (const std::uint32_t output : facts.graph.nodes[node].outputs)
+    reached = std::max(reached, facts.progress.committed(facts.graph.log_of_output(output)));
+  if (!plan.ended() || found.end() > kUnfinished)
+    rounds.add({stretches.end_of(stretches.containing(reached) - 1), kForever});
+  return rounds;
 }
 
-// A user's stage may give other bytes the second time. Nothing could show that while the saved ones are away, and the
-// new copies would take their place for good.
-RoundSet awaited_originals(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log) {
+// A user's stage may give other bytes the second time. Where the records are away too, only the saved bytes could show
+// that for sure, and the new copies would take their place for good.
+RoundSet awaited_originals(const Plan& plan, const Recomputation::Facts& facts, const RunReports& reports, LogId log) {
   const auto is_away = [&](const Holder& holder) {
     return !plan.machines[holder.machine].up && reports.cluster().standing(holder.machine) != Standing::forgotten;
   };
@@ -85,7 +89,9 @@ RoundSet awaited_originals(const Plan& plan, const Graph& graph, const RunReport
     if (std::ranges::any_of(segment.holders, is_away)) awaited.add(segment.rounds);
   }
   awaited.remove(plan.logs[log].recompute);  // Every holder has been seen to lack those.
-  return !awaited.empty() && follows_from_a_plugin(graph, log) ? awaited : RoundSet{};
+  const NodeId node = facts.graph.log(log).node;
+  if (awaited.empty() || !follows_from_plugins(facts.graph)[node]) return {};
+  return recorded_rounds(plan, facts, node).missing(awaited);
 }
 
 bool feeds_are_known(const Plan& plan) {
@@ -96,8 +102,10 @@ bool feeds_are_known(const Plan& plan) {
 
 }  // namespace
 
-void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts) {
+void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& facts) {
   if (!reports.all_in() || reports.calling_roll()) return;
+  const Progress& progress = facts.progress;
+  const CutKeeper& cuts = facts.cuts;
   if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
   if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
   has_failed_ &= plan.failed();
@@ -109,7 +117,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
     LogLayout& layout = plan.logs[log];
     RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
-    if (!missing.empty()) missing.remove(awaited_originals(plan, *graph_, reports, log));
+    if (!missing.empty()) missing.remove(awaited_originals(plan, facts, reports, log));
     if (missing.empty()) missing_since_.erase(log);
     if (missing.empty() && layout.recompute.empty() && layout.owed_end == 0 && !layout.catching_up()) continue;
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "coordinator/checkpoints/cut_keeper.hpp"
+#include "coordinator/checkpoints/stretch_keeper.hpp"
 
 namespace tidelock {
 
@@ -14,10 +15,17 @@ bool recomputes(const Plan& plan);
 
 class Recomputation {
  public:
+  struct Facts {
+    const Graph& graph;
+    const Progress& progress;
+    const CutKeeper& cuts;
+    const StretchKeeper& stretches;
+  };
+
   Recomputation(Loop& loop, std::shared_ptr<const Graph> graph) : loop_(loop), graph_(std::move(graph)) {}
 
   // Says in `plan` what is to be computed again, and halts the generation if that will not get there.
-  void steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts);
+  void steer(Plan& plan, const RunReports& reports, const Facts& facts);
   // Not for a run whose stage may give other bytes the second time, nor for one that has failed at this too.
   bool may_replay(const Plan& plan) const;
   void note_failed_replay() { has_failed_ = true; }

@@ -1,5 +1,6 @@
 #include "coordinator/runs/open_run.hpp"
 
+#include "cluster/checked_rounds.hpp"
 #include "cluster/records.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "coordinator/feeds/standbys.hpp"
@@ -189,14 +190,18 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
     if (spare.may_go) directive.releases.push_back(spare.name);
   }
   directive.record_orders = steering_->stretches().orders(machine);
-  if (!plan.is_audit() || plan.ended()) return directive;
-  const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());
-  directive.ceiling = std::min(directive.ceiling, most);
+  const StretchKeeper* records = rounds_to_check(plan, steering_->graph()).empty() ? nullptr : &steering_->stretches();
+  if (plan.is_audit() && !plan.ended()) {
+    const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());
+    directive.ceiling = std::min(directive.ceiling, most);
+    records = ties.stretches;
+  }
+  if (records == nullptr || !records->ready()) return directive;
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < plan.placement.size(); ++node) {
     if (plan.placement[node] == machine) nodes.push_back(node);
   }
-  if (ties.stretches != nullptr && ties.stretches->ready()) directive.shelves = ties.stretches->shelves_of(nodes);
+  directive.shelves = records->shelves_of(nodes);
   return directive;
 }
 

@@ -58,7 +58,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   links_.update(plan, reports, links);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
-  stretches_.update(plan, reports);
+  stretches_.update(plan, *graph_, reports);
   follow_lenders(plan, *graph_, ties);
   cuts_.set_has_input(has_input(plan, ties));
   cuts_.update(plan, reports, progress_, stretches_.shelves(), ties.cuts,
@@ -85,7 +85,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   const Generation generation = plan.generation;
   if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
   if (plan.generation != generation) note_compared(plan, progress_);
-  if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
+  if (!plan.unproven || may_be_mended(plan, *graph_, reports))
+    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, stretches_});
   if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() || plan.unproven ? reports.all_in()

@@ -6,7 +6,6 @@ A stage that is not deterministic writes its process id. Its run ends, and is re
 
 Right: no read gives other bytes. With --control the stage is deterministic."""
 # Bug: 1460
-# Open: always
 import subprocess
 import sys
 
