@@ -1,6 +1,6 @@
 # 1621: In a table that is saved with tabs, an empty cell or a space moves the columns
 
-**Open.** Each of these has a header, and `correlator` exits 0.
+**How it showed.** Each of these has a header, and `correlator` exits 0.
 
 | the row | is read as |
 |---|---|
@@ -11,6 +11,11 @@
 **Promise.** Layouts, schedules and gains may be divided by tabs, and what could be read in two ways is refused (docs/correlator.md).
 
 **Cause.** `divider_of` never gives a tab, so such a line is cut at every run of white space. That drops empty cells and splits others, and the count can still fit the header.
+
+**Fix.** Under a header with one tab between any two titles, also behind a `#`, a row is divided at its tabs alone. A row with more tabs than the header has been lined up, and loses its empty cells.
+Between spaces, a note that begins as a number is refused, since a space in a name could have moved it there.
+
+**Cost.** Under such a header, a row that has tabs between some values and only spaces between others is refused. With no header, two tabs still count as one.
 
 **Test.** `radio/tests/system/correlator/tabs_keep_a_tables_columns_apart.py`
 

@@ -63,6 +63,19 @@ TEST(Spellings, OfAScheduleAgree) {
               testing::ThrowsMessage<BadInput>(testing::HasSubstr("a column 'epoch'")));
 }
 
+TEST(Spellings, TabsKeepCellsApartUnlessTheyLineThemUp) {
+  for (const char* text :
+       {"time\tfield\tnotes\tra\tdec\n+0\tx\t\t12 30 00\t-63.5\n",
+        "\tStart time\tField name\tra\tdec\tnotes\n0\t+0\tx\t187.5\t-63.5\tlow, and windy\n",
+        "time\tfield\tra\tdec\n+0\t\tx\t\t187.5\t-63.5\n", "time\tfield\tra\tdec\n+0 x 187.5 -63.5\t\n",
+        "time\t\tfield\tra\tdec\n+0\tx 187.5\t-63.5\n", "+0\t\tx\t187.5 -63.5\n"})
+    EXPECT_EQ(schedule(text), schedule("+0 x 187.5 -63.5\n")) << text;
+  for (const char* text : {"time\tfield\tra\tdec\tnotes\n+0\t3C 286\t13:31:08\t+30:30:33\n",
+                           "time field ra dec notes\n+0 3C 286 13:31:08 +30:30:33\n"})
+    EXPECT_THROW(schedule(text), BadInput) << text;
+  EXPECT_THROW(parse_gains("# antenna\tchannel\tgain\tphase\na\t5\t\t30\n", "f", {"a"}, 8), BadInput);
+}
+
 TEST(Spellings, OfGainsFollowTheirHeader) {
   const std::vector<Correction> gains = parse_gains("phase,gain,antenna,channel\n30,1.5,b.1,3\n", "f", {"a", "b_1"}, 8);
   ASSERT_EQ(gains.size(), 1U);

@@ -2,7 +2,6 @@
 """A spreadsheet is saved with tabs, and has an empty cell. It must give the graph that it gives when it is saved with
 commas, or be refused. With --control it is saved with semicolons."""
 # Bug: 1621
-# Open: always
 import sys
 
 from support.lab import START, Lab, tl
