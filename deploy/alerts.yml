@@ -18,7 +18,9 @@ groups:
         annotations: {summary: A run has failed}
 
       - alert: TidelockStalled
-        expr: max by (job, run) (changes(tidelock_rounds_total[1m])) == 0 and max by (job, run) (tidelock_running) == 1
+        expr: >
+          max by (job, run) (changes(tidelock_rounds_total[1m])) == 0 and max by (job, run) (tidelock_running) == 1
+          unless max by (job, run) (tidelock_waiting) == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: No output is being saved}

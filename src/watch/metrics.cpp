@@ -78,6 +78,13 @@ void add_all_runs(Exposition& out, const Status& status) {
   }
 }
 
+bool waits_to_begin(const Status& status) {
+  const std::optional<Guest>& guest = status.options.guest;
+  return guest && status.lag_s() == 0 && std::ranges::none_of(status.logs, [&](const LogStatus& log) {
+           return log.committed > guest->from && (!log.is_feed || guest->follows(log.name));
+         });
+}
+
 void add_runs(Exposition& out, const Labelled<Status>& runs) {
   const auto total = [](auto measure) {
     return [measure](const Status& status) {
@@ -88,6 +95,8 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
   };
   out.each("running", "Whether the run is running.", runs,
            [](const Status& status) { return int{status.state == RunState::running}; });
+  out.each("waiting", "Whether it is a guest whose first round has yet to come.", runs,
+           [](const Status& status) { return int{waits_to_begin(status)}; });
   out.each("logging", "Whether its feeds are being logged, which they also are after its graph has failed.", runs,
            [](const Status& status) { return int{is_logging(status.state)}; });
   out.family("room_seconds", "gauge", "For how much longer the disks can take the feeds of a run that has failed.");

@@ -2,12 +2,9 @@
 """docs/alerts.md: an alert fires only when something needs an operator. docs/guests.md: a guest's --from "may lie in
 the future", as for the night's second correlator.
 
-Such a guest waits, as it should, and status lists no problem. But the expression of the critical TidelockStalled holds
-for it all the while, so Prometheus pages after a minute. With --control the guest begins now.
-
-Cause: add_runs (src/watch/metrics.cpp) gives tidelock_running 1 for it, while its tidelock_rounds_total stands."""
+Such a guest waits, as it should, and status lists no problem. The critical TidelockStalled must not hold for it.
+With --control the guest begins now."""
 # Bug: 1423
-# Open: always
 import json
 import shutil
 import sys
