@@ -1,0 +1,11 @@
+# 1608: A source stays on a machine that cannot start it
+
+**Open.** The machine of a feed's head can start no more processes, and the feed's source ends once. It is tried there for as long as that lasts, and the run stands, beside three sound machines. If the feed's node dies too, both are moved, and the run goes on.
+
+**Promise.** A source is started again when it ends. A machine that is short of processes loses its work after ten seconds.
+
+**Cause.** `Shortages` hears only of nodes that cannot be started. A source that cannot be is shown in status, but moves neither the head nor its node.
+
+**Test.** `tests/system/failover/source_leaves_a_machine_that_cannot_start_it.py`.
+
+**Found by** a tester of the core.
