@@ -126,6 +126,7 @@ PYBIND11_MODULE(_native, module) {
   py::class_<ClusterReader>(module, "Reader")
       .def_property_readonly("frame_bytes", &ClusterReader::frame_bytes)
       .def_property_readonly("first", &ClusterReader::first)
+      .def("begin_with_what_is_kept", &ClusterReader::begin_with_what_is_kept)
       .def("next", next_rows);
 
   py::class_<Feeder>(module, "Feeder")

@@ -195,6 +195,10 @@ class Feed:
 
     def write(self, frames):
         """Sends bytes or an array of whole frames, and returns `acked` once that covers them."""
+        if isinstance(frames, (list, tuple)) and any(isinstance(row, bytes) for row in frames):
+            if odd := [len(row) for row in frames if len(row) % self._feeder.frame_bytes or not len(row)]:
+                raise BadInput(f"a row has {odd[0]} bytes, and this feed's frames have {self._feeder.frame_bytes}")
+            frames = b"".join(frames)  # NumPy would pad them to the longest.
         if isinstance(frames, (bytes, bytearray, memoryview)):
             frames = np.frombuffer(frames, np.uint8)
         frames = np.ascontiguousarray(frames)

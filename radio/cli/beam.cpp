@@ -58,6 +58,7 @@ int write_filterbank(const Options& options) {
                             (std::max(kept.end, beam.lag) - beam.lag) / cell * cell));
   radio::SigprocWriter writer(correlator, beam, options.average, options.fill_flagged);
   ClusterReader reader(cluster, beam.name, false, rounds, options.follow);
+  if (!from) reader.begin_with_what_is_kept();
   for (std::vector<std::byte> bytes; const auto frames = reader.next(); bytes.clear()) {
     for (Round round = frames->first; round < frames->end(); ++round) writer.add(frames->at(round), bytes);
     write_fully(STDOUT_FILENO, bytes);

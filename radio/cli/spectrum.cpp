@@ -35,6 +35,7 @@ class SubBand {
         integrations_(correlator_),
         reader_(session.view(), run.plan.find_log(output, false), {std::max(from, run.first_kept(output)), kForever},
                 true) {
+    reader_.begin_with_what_is_kept();
     read_on();
   }
 

@@ -102,35 +102,54 @@ std::string path_for(const std::string& output, const std::string& given) {
 
 class SubBand {
  public:
-  SubBand(const ClusterLocation& cluster, const DescribedRun& run, const std::string& output, const SetOptions& options)
-      : rounds_(run.kept_from(output, options.from)),
-        is_to_the_end_(rounds_.end == kForever && (options.follow || run.plan.ended())),
-        exporter_(radio::Correlator::in(run.graph, output), run.graph,
-                  export_options(options, run.plan.name, rounds_.first > run.began(), run.plan.run)),
-        reader_(cluster, output, false, rounds_, options.follow) {
-    const RoundSet pinned = run.plan.logs[run.plan.find_log(output, false)].pinned.within({0, rounds_.first});
-    if (!options.from && !pinned.empty())
-      fmt::print(stderr, "pins keep earlier rounds of {}, which --from gives: {}\n", output, pinned.to_string());
+  SubBand(const ClusterLocation& cluster, const DescribedRun& run, std::string output, SetOptions options)
+      : cluster_(cluster),
+        run_(run),
+        output_(std::move(output)),
+        options_(std::move(options)),
+        rounds_(run.kept_from(output_, options_.from)) {
+    export_from(rounds_.first);
+    read();
+    const RoundSet pinned = run.plan.logs[run.plan.find_log(output_, false)].pinned.within({0, rounds_.first});
+    if (!options_.from && !pinned.empty())
+      fmt::print(stderr, "pins keep earlier rounds of {}, which --from gives: {}\n", output_, pinned.to_string());
     if (rounds_.end != kForever)
-      fmt::print(stderr, "the pinned rounds of {} end at {}, and so will this\n", output, rounds_.end);
+      fmt::print(stderr, "the pinned rounds of {} end at {}, and so will this\n", output_, rounds_.end);
   }
 
   Round next_round() const { return rounds_.first; }
 
   // False once it has finished.
   bool advance() {
-    const auto frames = reader_.next();
-    if (!frames) return exporter_.finish(is_to_the_end_), false;
-    for (rounds_.first = frames->first; rounds_.first < frames->end(); ++rounds_.first)
-      exporter_.add(frames->at(rounds_.first));
+    const auto frames = reader_->next();
+    if (!frames) return exporter_->finish(rounds_.end == kForever && (options_.follow || run_.plan.ended())), false;
+    if (frames->first != rounds_.first) export_from(frames->first);
+    for (; rounds_.first < frames->end(); ++rounds_.first) {
+      exporter_->add(frames->at(rounds_.first));
+      if (const std::optional<Round> first = exporter_->outgrown_scan()) return export_from(*first), read(), true;
+    }
     return true;
   }
 
  private:
+  void export_from(Round first) {
+    rounds_.first = first;
+    exporter_.emplace(radio::Correlator::in(run_.graph, output_), run_.graph,
+                      export_options(options_, run_.plan.name, first > run_.began(), run_.plan.run));
+  }
+
+  void read() {
+    reader_.emplace(cluster_, output_, false, rounds_, options_.follow);
+    if (!options_.from) reader_->begin_with_what_is_kept();
+  }
+
+  const ClusterLocation& cluster_;
+  const DescribedRun& run_;
+  std::string output_;
+  SetOptions options_;
   Rounds rounds_;  // Still to be read.
-  bool is_to_the_end_;
-  radio::Exporter exporter_;
-  ClusterReader reader_;
+  std::optional<radio::Exporter> exporter_;
+  std::optional<ClusterReader> reader_;
 };
 
 int export_run(const SetOptions& options) {

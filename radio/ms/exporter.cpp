@@ -23,7 +23,7 @@ void check_room(const std::string& set, const MeasurementSet::Moment& moment) {
 
 // On a file that the set shares with its stand-in. False if another process is writing it.
 bool try_lock(const std::string& set, Fd& lock) {
-  lock = Fd(open((set + "/table.f0").c_str(), O_RDONLY | O_CLOEXEC));
+  lock = Fd(open((set + "/ANTENNA/table.f0").c_str(), O_RDONLY | O_CLOEXEC));
   return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
@@ -109,7 +109,7 @@ void Exporter::change_set(const std::function<void()>& change) {
 void Exporter::write(const Integration& integration) {
   if (written_ == 0) begin_set(integration.scan);
   if (written_before_) {
-    if (rounds_.end > written_before_->end) insist_is_free(path_);  // Its run had stopped, and has since gone on.
+    if (rounds_.end > written_before_->end) make_way_for_a_longer_set();
     ++written_;
     has_written_ = true;
     return;
@@ -131,6 +131,15 @@ void Exporter::write(const Integration& integration) {
   });
   count_losses(integration);
   has_written_ = true;
+}
+
+// It is never removed, since it may have been flagged or calibrated.
+void Exporter::make_way_for_a_longer_set() {
+  const std::string aside = fmt::format("{}-{}-{}", path_, written_before_->first, written_before_->end);
+  insist_is_free(aside);
+  std::filesystem::rename(path_, aside);
+  options_.say(fmt::format("the run has since gone on with that scan, so the earlier set is now {}", aside));
+  outgrown_scan_ = rounds_.first;
 }
 
 void Exporter::await_write() {

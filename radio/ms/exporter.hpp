@@ -31,6 +31,9 @@ class Exporter {
 
   const Correlator& correlator() const { return correlator_; }
   void add(ByteView frame);
+  // The first round of a scan that has gone on beyond its set, since its run was resumed. That set has been put aside,
+  // and another exporter must begin there.
+  std::optional<Round> outgrown_scan() const { return outgrown_scan_; }
   // Unless the run ends here, its last scan may go on. Throws BadInput if there was no integration.
   void finish(bool run_has_ended);
 
@@ -48,6 +51,7 @@ class Exporter {
   void begin_set(const Scan& scan);
   void change_set(const std::function<void()>& change);
   void write(const Integration& integration);
+  void make_way_for_a_longer_set();
   void await_write();
   void close();
   void close_set();
@@ -60,6 +64,7 @@ class Exporter {
   const std::string graph_sha256_;
   Integrations integrations_;
   bool has_written_ = false;
+  std::optional<Round> outgrown_scan_;
 
   // Of the set that is open, or the next.
   Rounds rounds_;

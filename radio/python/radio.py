@@ -33,6 +33,8 @@ def _words(beams=None, **options):
         flag = "--" + name.replace("_", "-")
         if value is True:
             words.append(flag)
+        elif value is False and name == "standby" and options.get("source"):
+            words.append("--no-standby")
         elif isinstance(value, (tuple, list)):
             words.append(f"{flag}={','.join(map(str, value))}")
         elif value is not None and value is not False:

@@ -73,6 +73,8 @@ def _open(cluster: Any, output: str, start: int | None, stop: int | None, run: s
     location = cluster._of(run)
     decoder = _native.Decoder.of_run(location, output)
     reader = location.reader(output, False, decoder.first_kept if start is None else start, stop, wait)
+    if start is None:
+        reader.begin_with_what_is_kept()
     return decoder, moments()
 
 

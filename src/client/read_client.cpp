@@ -36,6 +36,11 @@ void ReadClient::go_on() {
   const Rounds wanted = follow_ || end_known_ ? rounds_ : rounds_.within({0, committed_});
   if (reader_.busy() || wanted.empty()) return;
   reader_.read(wanted, [this](const Frames& frames) {
+    const Round trimmed = view_.plan().logs[log_].trimmed;
+    if (frames.records.empty() && may_begin_later_ && !has_given_ && trimmed > rounds_.first) {
+      rounds_.first = trimmed;
+      return view_.loop().post(life_.guard([this] { go_on(); }));
+    }
     if (frames.records.empty()) throw Failure(reader_.obstacle(rounds_.first).value_or("a round cannot be read"));
     held_ = frames;
     held_since_ = view_.loop().now();

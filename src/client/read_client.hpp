@@ -12,6 +12,9 @@ class ReadClient {
   // With `follow` it waits for more until the observation ends. Otherwise it stops at what is saved now.
   ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow);
 
+  // For one who asked for all that is kept: if trimming gets there before it, it begins where that has left off.
+  void begin_with_what_is_kept() { may_begin_later_ = true; }
+
   Round position() const { return rounds_.first; }
   const std::string& failure() const { return failure_; }  // Of the graph, if that is why it ends short.
   // Gives the next frames, or nothing at the end. Throws Failure from the loop if a round can never be read.
@@ -30,6 +33,7 @@ class ReadClient {
   LogId log_;
   Rounds rounds_;
   bool follow_;
+  bool may_begin_later_ = false;
   bool end_known_ = false;
   std::string failure_;
   RangeReader reader_;

@@ -75,6 +75,10 @@ void ClusterReader::open() {
   ask_for_more();
 }
 
+void ClusterReader::begin_with_what_is_kept() {
+  if (live_) live_->begin_with_what_is_kept();
+}
+
 void ClusterReader::ask_for_more() {
   live_->next([this](std::optional<Frames> frames) {
     answer_.emplace(std::move(frames));

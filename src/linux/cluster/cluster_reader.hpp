@@ -17,6 +17,7 @@ class ClusterReader {
 
   std::size_t frame_bytes() const { return frame_bytes_; }
   Round first() const { return first_; }
+  void begin_with_what_is_kept();  // As in ReadClient.
   // Blocks. Gives nothing at the end.
   std::optional<Frames> next();
 

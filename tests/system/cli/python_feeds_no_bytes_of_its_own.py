@@ -2,7 +2,6 @@
 """A list of frames, as read from a file or a socket, has one that is short. Python's `feed` must refuse it, as the
 command does, and not log zeros for the rest. With --control the same bytes are given joined."""
 # Bug: 1627
-# Open: always
 import sys
 from pathlib import Path
 

@@ -3,7 +3,6 @@
 because the round that it chose itself is trimmed. Each of its connections takes 0.4 s to make, so that a trim falls
 within its start. With --control nothing is trimmed."""
 # Bug: 1626
-# Open: always
 import sys
 
 from support.lab import Lab, T, design, need, ok, preload, until

@@ -2,7 +2,6 @@
 """A run is stopped in its second scan, which ends `ms --follow`, and is resumed. The same `ms` must then complete that
 scan, and write the third. With --control the run is not stopped."""
 # Bug: 1625
-# Open: always
 import sys
 
 from support.lab import Lab, T, need, ok, said, tl, until
