@@ -8,7 +8,7 @@
 
 **Fix.** It asks for input only up to the last round that it has lost.
 
-**Cost.** None. But where its input begins never moves back, so once a later round has been mended, or a holder has been down, an earlier pin's rounds are out of reach.
+**Cost.** None. [1640](1640-reboot-puts-a-replays-pin-out-of-reach.md) is what it left.
 
 **Test.** `tests/system/archives/replays_output_is_made_again_within_a_pin.py`.
 

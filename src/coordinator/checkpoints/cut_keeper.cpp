@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/cut_load.hpp"
+#include "coordinator/checkpoints/mending_starts.hpp"
 
 namespace tidelock {
 namespace {
@@ -203,12 +204,11 @@ void CutKeeper::add_lent_copy(Round cut, NodeId node, MachineId machine) {
   has_borrowed_ = true;
 }
 
-// A replay needs the first that still has its input. An audit goes back to the last checkpoint that it is known to have
+// A replay needs its first. An audit goes back to the last checkpoint that it is known to have
 // reached. From any other it would go on with the recorded states, and lose the difference that its own may have had.
-// Any other run has checkpoints for the rounds that it retains, and goes back to a pin's record for output before
-// those.
+// Any other run can always go back to its pins' records.
 std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Progress& progress) const {
-  std::set<Round> cuts;
+  std::set<Round> cuts = parts_[id].mending;
   if (!plan.options.rerun) {
     for (const auto& [name, pin] : plan.pins) {
       const auto has_passed = [&, &pin = pin](LogId log) { return plan.logs[log].trimmed > pin.cut; };
@@ -216,12 +216,8 @@ std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Pr
     }
   } else if (has_input_) {
     const Round first = plan.options.rerun->cuts[id];
-    cuts = {first, plan.is_audit() ? std::max(first, progress.audited_cut(shape_, plan.stride)) : first};
+    cuts.insert({first, plan.is_audit() ? std::max(first, progress.audited_cut(shape_, plan.stride)) : first});
     if (plan.is_audit() && !plan.cuts.empty()) cuts.insert(plan.cuts[id]);
-    for (const LogId log : parts_[id].logs) {
-      if (graph_->is_feed(log) && plan.is_replay_to_be_mended())
-        cuts.insert((plan.logs[log].trimmed + plan.stride - 1) / plan.stride * plan.stride);
-    }
   }
   std::erase_if(cuts, [&](Round cut) { return cut == plan.blank_cut() || cut % plan.stride != 0; });
   return cuts;
@@ -230,6 +226,7 @@ std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Pr
 void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records,
                        const std::vector<Shelf>& lent_records) {
   for (PartId id = 0; id < parts_.size(); ++id) {
+    parts_[id].mending = has_input_ ? mending_starts(plan, *graph_, shape_, parts_[id].logs) : std::set<Round>{};
     for (const Round cut : recorded_starts(id, plan, progress)) {
       const bool is_lent = plan.options.rerun && plan.options.rerun->borrows_record(cut);
       for (const Shelf& shelf : is_lent ? lent_records : records) {
@@ -326,16 +323,18 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
 
 // From these the part can run only as far as the pin's input goes.
 void CutKeeper::add_pinned_starts(Part& part, const Plan& plan) const {
-  if (plan.options.rerun) return;
-  std::set<Round> starts(part.starts.begin(), part.starts.end());
+  std::set<Round> pinned = part.mending;
   for (const auto& [name, pin] : plan.pins) {
     std::optional<Round> cut = pin.cut;
     // With no record it has a retained one: see choose_retained().
     const auto retained = std::ranges::lower_bound(part.directive.retained, pin.held.first);
     if (!cut && retained != part.directive.retained.end() && *retained + shape_.depth() <= pin.span.first)
       cut = *retained;
-    if (!cut || cut > part.usable.value_or(kForever)) continue;
-    if (cut == plan.blank_cut() || part.has_whole(*cut)) starts.insert(*cut);
+    if (cut && !plan.options.rerun) pinned.insert(*cut);
+  }
+  std::set<Round> starts(part.starts.begin(), part.starts.end());
+  for (const Round cut : pinned) {
+    if (cut <= part.usable.value_or(kForever) && (cut == plan.blank_cut() || part.has_whole(cut))) starts.insert(cut);
   }
   part.starts.assign(starts.begin(), starts.end());
 }

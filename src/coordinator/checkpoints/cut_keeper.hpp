@@ -81,6 +81,7 @@ class CutKeeper {
     std::map<Round, Copies> cuts;  // As reported.
     std::optional<Round> usable;
     std::vector<Round> starts;
+    std::set<Round> mending;  // See mending_starts.hpp.
     std::optional<Round> best_start;
     Round whole = 0;  // The latest that every node has taken.
     Round held = 0;

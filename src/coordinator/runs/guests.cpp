@@ -4,6 +4,8 @@
 
 #include <unordered_map>
 
+#include "coordinator/runs/borrowed_input.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -17,13 +19,6 @@ void for_each_shared_feed(const Plan& plan, const Plan& host, const auto& visit)
     const auto found = theirs.find(plan.logs[log].name);
     if (plan.logs[log].borrowed && found != theirs.end()) visit(log, found->second);
   }
-}
-
-// Nothing says which version's rounds the guest has read, so it can go on only if they are the same.
-bool has_rival(const Plan& plan, const Plan& host, bool is_being_compared) {
-  return std::ranges::any_of(host.as_host.rivals, [&](const auto& fork) {
-    return fork.second.is_being_compared == is_being_compared && fork.second.seen.includes(plan.lender_stamp);
-  });
 }
 
 // `ends` is by feed. The oldest cut is folded into the next, of which no version knows that does not know of it.
@@ -67,14 +62,6 @@ void follow_schedule(Plan& plan, const Plan& host) {
   if (plan.ended() || host.origin_unix_ns == 0) return;
   if (std::exchange(plan.options.clock.rate, host.options.clock.rate) != host.options.clock.rate) plan.halt();
   plan.origin_unix_ns = host.origin_unix_ns;
-}
-
-// A pin of the host may hold all that is left of the guest's span.
-void follow_trimming(LogLayout& log, const LogLayout& theirs, Rounds span) {
-  const RoundSet kept = theirs.kept(span);
-  const Round first = kept.end() == span.end ? kept.runs().back().first : std::min(theirs.trimmed, span.end);
-  log.trimmed = log.tail.first = std::max(log.trimmed, first);
-  log.pinned = kept.within(Rounds{0, log.trimmed});
 }
 
 }  // namespace

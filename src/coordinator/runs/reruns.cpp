@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/runs/borrowed_input.hpp"
 #include "coordinator/runs/guests.hpp"
 
 namespace tidelock {
@@ -34,8 +35,12 @@ std::string obstacle(const Plan& lender, bool feeds, Rounds rounds, const Reads&
 }
 
 std::string other_history(const Plan& borrower, const Plan& feeds) {
-  if (!borrower.options.rerun || feeds.state == RunState::deleted || feeds.seen.includes(borrower.lender_stamp))
-    return {};
+  if (!borrower.options.rerun || feeds.state == RunState::deleted) return {};
+  if (feeds.seen.includes(borrower.lender_stamp)) {
+    if (!may_have_replaced_input(feeds, borrower)) return {};
+    return fmt::format("since a recovery or a forced seal, run {} may have other input than run {} has read",
+                       feeds.name, borrower.name);
+  }
   return fmt::format(
       "run {} was made from another version of run {}, which is now a run of its own; see `tidelock runs`",
       borrower.name, feeds.name);
@@ -129,17 +134,16 @@ bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, con
 
 void follow_lenders(Plan& plan, const Graph& graph, const Ties& ties) {
   if (!plan.is_replay_to_be_mended() || !has_lenders(*plan.options.rerun, ties)) return;
-  const Round end =
-      std::min({std::ranges::max(plan.options.rerun->ends), plan.options.rerun->input_end, needed_end(plan)});
+  const Round end = std::min(std::ranges::max(plan.options.rerun->ends), plan.options.rerun->input_end);
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     LogLayout& log = plan.logs[feed];
     const Plan* lender = ties.feeds->find_same_log(log) ? ties.feeds : ties.host;
     const std::optional<LogId> theirs = lender != nullptr ? lender->find_same_log(log) : std::nullopt;
     if (!theirs) continue;
-    const RoundSet gone = lender->logs[*theirs].kept({log.trimmed, end}).missing(Rounds{log.trimmed, end});
-    if (gone.empty()) continue;
-    log.trimmed = log.tail.first = gone.end();
-    if (plan.computes()) plan.halt();
+    const RoundSet before = log.kept({0, end});
+    if (before.empty()) continue;
+    follow_trimming(log, lender->logs[*theirs], {before.next(0), end});
+    if (plan.computes() && log.kept({0, end}) != before) plan.halt();
   }
 }
 
@@ -160,6 +164,7 @@ void borrow_earlier_input(Plan& plan, const Graph& graph, const CutShape& shape)
     LogLayout& log = plan.logs[id];
     log.trimmed = log.tail.first =
         std::min(log.trimmed, shape.round_at(node, plan.options.rerun->cuts[shape.part[node]]));
+    log.pinned = {};
   }
 }
 

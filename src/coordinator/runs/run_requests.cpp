@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "cluster/reconcile.hpp"
+#include "coordinator/runs/borrowed_input.hpp"
 #include "coordinator/runs/guest_pins.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/schedule.hpp"
@@ -53,8 +54,10 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     fresh.fenced_at = map.history.recovered_at;
     fresh.first_term = request.term;
     const RunOptions& options = request.options;
-    if (const Plan* lender = map.find(options.rerun ? options.rerun->feeds : options.guest ? options.guest->host : 0))
+    if (const Plan* lender = map.find(options.rerun ? options.rerun->feeds : options.guest ? options.guest->host : 0)) {
       fresh.lender_stamp = lender->last_served();
+      if (options.rerun) fresh.as_guest.last_ends = last_ends_of(*lender);
+    }
     // It may have been carried out before the recovery, on disks that have not been heard.
     fresh.unproven = map.history.has_lost_term(request.term);
     fresh.served.sequence = map.history.recovered_at;

@@ -4,7 +4,6 @@ A recording has --retain, and has trimmed its start. A round of its live guest, 
 disk, and is called lost, though an audit has just computed it. With `pinned`, the round lies within a pin of the
 recording instead. With --control nothing is trimmed."""
 # Bug: 1642
-# Open: always
 # Cases: pinned
 import sys
 

@@ -4,7 +4,6 @@ A span is pinned in the run that it repeats, which then trims past the pin. One 
 the replay within the pin rots on every disk, and is called lost, though an audit has just computed it.
 With `erased`, the replay's output is erased on every disk instead. With --control no machine is restarted."""
 # Bug: 1640
-# Open: always
 # Cases: erased
 import os
 import sys

@@ -4,7 +4,6 @@ A round in the oldest third of a run's retention rots on every disk, and is call
 computed it. With `added`, the run gets --retain only when it has long been under way, and a later round is lost too.
 With --control nothing is trimmed."""
 # Bug: 1644
-# Open: always
 # Cases: added
 import os
 import sys

@@ -8,7 +8,6 @@ replay's output is erased.
 Right: the audit is refused, and the rounds are called lost, or the fork is not deleted. Seen: `different`, and `read`
 exits 0 with other bytes, under a clean status. With --control both histories are fed the same."""
 # Bug: 1641
-# Open: always
 import os
 import shutil
 import sys

@@ -1,0 +1,14 @@
+// Which records of stretches a run may go back to, for output that has to be computed again.
+#pragma once
+
+#include "cluster/plan.hpp"
+#include "graph/cut.hpp"
+
+namespace tidelock {
+
+// For each unbroken span of the part's input that has such output: the last cut before that, and the span's first in
+// case that record is gone. Nothing while all output is there.
+std::set<Round> mending_starts(const Plan& plan, const Graph& graph, const CutShape& shape,
+                               const std::vector<LogId>& logs_of_part);
+
+}  // namespace tidelock
