@@ -14,6 +14,7 @@
 #include "linux/cluster/cluster_reader.hpp"
 #include "linux/cluster/described_run.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/os/limits.hpp"
 #include "radio/ms/exporter.hpp"
 #include "radio/ms/picture.hpp"
 
@@ -160,6 +161,7 @@ int export_run(const SetOptions& options) {
   const std::vector<std::string> outputs = options.output.empty()
                                                ? radio::Correlator::in(run.graph).outputs
                                                : std::vector{radio::Correlator::in(run.graph, options.output).output};
+  descriptor_limit();  // Which raises it: each sub-band's set has some 50 files open.
   std::list<SubBand> bands;
   for (const std::string& output : outputs) {
     SetOptions own = options;

@@ -14,12 +14,14 @@ constexpr int kPingsPerCheck = 10;      // At the least, between two fresh conne
 constexpr int kSentries = 3;
 constexpr std::size_t kFewMachines = 10;  // That can all keep dialling each other.
 constexpr std::size_t kSuspectsPerPing = 8;
+constexpr std::size_t kJumboFrameBytes = 9000;
 
 // Only that agent answers, so one whose address leads to another counts as out of reach.
 struct Ping {
   static constexpr std::uint8_t kType = 0;
   Incarnation to = 0;
-  TL_FIELDS(to)
+  std::string padding;
+  TL_FIELDS(to, padding)
 };
 
 // A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
@@ -136,7 +138,9 @@ void Prober::ping_all() {
   for (auto& [id, peer] : peers_) {
     if (peer.unanswered == 0) peer.previous.reset();
     if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
-    send(*peer.connection, Ping{peer.incarnation});
+    // A path may lose only large packets. So now and then a ping fills one, as do all after it until an answer comes.
+    const bool is_large = peer.unanswered > 0 || (pings_ + id) % kPingsPerCheck == 0;
+    send(*peer.connection, Ping{peer.incarnation, std::string(is_large ? kJumboFrameBytes : 0, ' ')});
     ++peer.unanswered;
   }
 }

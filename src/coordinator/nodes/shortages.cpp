@@ -6,8 +6,9 @@ namespace tidelock {
 namespace {
 constexpr int kFirstTries = 12;  // About one a second.
 constexpr int kLaterTries = 2;
-constexpr Generation kMostStarts = 3;
+constexpr std::size_t kMostMisfits = 3;
 constexpr Generation kLongestGap = 3;
+constexpr Duration kSourcePatience = 10s;
 constexpr Duration kRest = 30s;
 constexpr int kMostDoublings = 6;
 
@@ -24,6 +25,7 @@ Round round_of(const std::string& shortage) {
 void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time now) {
   if (plan.ended() || plan.generation > failed_starts_ + 1) {
     failed_starts_ = 0;
+    misfits_.clear();
     return short_at_start_.clear();
   }
   std::string last;
@@ -36,9 +38,10 @@ void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time n
     if (report->broken == plan.generation || plan.halted || round_of(report->shortage) > 0) continue;
     failed_starts_ = plan.generation;
     short_at_start_.insert(id);
+    if (!report->shortage.starts_with("cannot start node ")) misfits_.insert(plan.generation);
     last = "machine " + plan.machines[id].name + ": " + report->shortage;
   }
-  if (failed_starts_ >= kMostStarts || short_at_start_.size() >= reports.workers()) hopeless_ = last;
+  if (misfits_.size() >= kMostMisfits || short_at_start_.size() >= reports.workers()) hopeless_ = last;
   // An agent waits a moment before it gives a generation up. By then the others have said what they lack.
   if (!has_given_up || failed_starts_ != plan.generation) return;
   for (const MachineId id : short_at_start_) {
@@ -47,10 +50,33 @@ void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time n
   }
 }
 
-void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
+void Shortages::shun(const Plan& plan, MachineId id, const std::string& shortage, Time now) {
+  shunned_until_[id] = now + kRest * (1 << std::min(records_[id].times_shunned++, kMostDoublings));
+  spdlog::warn("{}: its nodes leave machine {}: {}", plan.name, plan.machines[id].name, shortage);
+}
+
+// A source runs at its feed's head, which follows the feed's node.
+void Shortages::follow_sources(const Plan& plan, const RunReports& reports, Time now) {
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    const auto cannot_start = [&](const SourceReport& source) {
+      return source.pid == 0 && source.failure.starts_with("could not be started") && source.feed < plan.logs.size() &&
+             plan.logs[source.feed].tail.state == TailState::open && plan.logs[source.feed].tail.head() == id;
+    };
+    if (report == nullptr || std::ranges::none_of(report->sources, cannot_start)) {
+      sourceless_since_.erase(id);
+    } else if (now - sourceless_since_.try_emplace(id, now).first->second >= kSourcePatience && !is_shunned(id)) {
+      shun(plan, id, "it cannot start a source", now);
+      sourceless_since_[id] = now;
+    }
+  }
+}
+
+void Shortages::update(Plan& plan, const RunReports& reports, Time now) {
   std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
   hopeless_.clear();
   follow_start(plan, reports, now);
+  follow_sources(plan, reports, now);
   const auto before = std::exchange(since_, {plan.orders, plan.cuts});
   if (before.first != plan.orders || plan.cuts.empty()) lacked_on_.clear();
   // Other parts may move on, ahead of that node or behind it.
@@ -71,14 +97,15 @@ void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
       // Another machine's failure may end a generation before this one has said anything.
       record.in_a_row = plan.generation - record.last <= kLongestGap ? record.in_a_row + 1 : 1;
       record.last = plan.generation;
-      if (record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries)) {
-        shunned_until_[id] = now + kRest * (1 << std::min(record.times_shunned++, kMostDoublings));
-        spdlog::warn("{}: its nodes leave machine {}: {}", plan.name, plan.machines[id].name, report->shortage);
-      }
+      if (record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries))
+        shun(plan, id, report->shortage, now);
     }
     any_left |= reports.takes_work(id) && !is_shunned(id);
   }
   if (!any_left) shunned_until_.clear();
+  for (const auto& [id, since] : sourceless_since_) {
+    if (is_shunned(id) && plan.computes() && std::ranges::count(plan.placement, id) > 0) plan.end_cells(id);
+  }
 }
 
 }  // namespace tidelock

@@ -10,7 +10,8 @@ namespace tidelock {
 
 class Shortages {
  public:
-  void update(const Plan& plan, const RunReports& reports, Time now);
+  // Ends the cells of a machine that is left for want of a source.
+  void update(Plan& plan, const RunReports& reports, Time now);
   bool is_shunned(MachineId id) const { return shunned_until_.contains(id); }
   // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
   // Or what has kept the graph from starting in three placements, or on every machine. Then it does not fit.
@@ -18,9 +19,12 @@ class Shortages {
 
  private:
   void follow_start(const Plan& plan, const RunReports& reports, Time now);
+  void follow_sources(const Plan& plan, const RunReports& reports, Time now);
+  void shun(const Plan& plan, MachineId id, const std::string& shortage, Time now);
 
   std::string hopeless_;
   Generation failed_starts_ = 0;  // Every generation up to this one has lacked the means to begin.
+  std::set<Generation> misfits_;  // Those that lacked more than a process, which any graph would.
   std::set<MachineId> short_at_start_;
   std::map<std::string, std::set<MachineId>> lacked_on_;
   std::pair<std::uint64_t, std::vector<Round>> since_;  // The plan's orders and cuts.
@@ -32,6 +36,7 @@ class Shortages {
 
   std::map<MachineId, Record> records_;
   std::map<MachineId, Time> shunned_until_;
+  std::map<MachineId, Time> sourceless_since_;  // Heads that cannot start a feed's source.
 };
 
 }  // namespace tidelock

@@ -7,8 +7,20 @@
 
 namespace tidelock {
 namespace {
+
 constexpr std::size_t kFewDials = 128;
+
+// A process that has no thread or descriptor to spare does the work on its own loop.
+bool try_to_start(std::optional<SideThread>& thread, Loop& owner, const char* name) {
+  try {
+    if (!thread) thread.emplace(owner, name);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
 }
+
+}  // namespace
 
 TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key)
     : loop_(loop), key_(key), resolver_(loop), joiner_(loop, std::bind_front(&TcpNetwork::offer, this)) {
@@ -19,12 +31,11 @@ TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key)
 
 ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
   if (address != own_address_ || lane == Lane::frames || !server(lane)) {
-    if (dials_.under_way(address, lane) < kFewDials)
-      return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key_, address, lane);
     // A handshake takes five turns, and a loop that makes so many has long ones. Those at the back would give up
     // waiting.
-    if (!dialer_) dialer_.emplace(loop_, "dialer");
-    return dialer_->dial_for(loop_, key_, address, lane);
+    if (dials_.under_way(address, lane) >= kFewDials && try_to_start(dialer_, loop_, "dialer"))
+      return dialer_->dial_for(loop_, key_, address, lane);
+    return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key_, address, lane);
   }
   auto [near, far] = LocalConnection::make_pair(loop_);
   // A task has to be copyable, hence the shared pointer.
@@ -47,9 +58,8 @@ void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { s
 
 void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
   loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
-    if (may_write || lane != Lane::log)
+    if (may_write || lane != Lane::log || !try_to_start(readers_, loop_, "readers"))
       return offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
-    if (!readers_) readers_.emplace(loop_, "readers");
     offer(lane, readers_->adopt(std::move(*socket), false, keys));
   }));
 }

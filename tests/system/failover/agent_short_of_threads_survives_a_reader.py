@@ -6,7 +6,6 @@ The agents of a healthy run can start no more processes or threads, as under `ul
 Right: they stay up. Seen: each that is asked exits with "Resource temporarily unavailable", so one `read` ends several.
 With --control they have served a reader before."""
 # Bug: 1606
-# Open: always
 import os
 import random
 import subprocess

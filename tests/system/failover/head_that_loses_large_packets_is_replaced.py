@@ -8,7 +8,6 @@ is restarted without jumbo frames. The other three are sound, and have all the i
 Right: within 45 s the output goes on. Seen: it stands for as long as that lasts, and no machine is set aside. With
 --control it loses all those packets."""
 # Bug: 1605
-# Open: always
 import os
 import shutil
 import subprocess

@@ -6,7 +6,6 @@ Of nine machines, five can start no process when a graph of one node is submitte
 
 Right: it runs. Seen: it fails, after three placements. With --control only two are short."""
 # Bug: 1607
-# Open: always
 import os
 import random
 import subprocess

@@ -7,7 +7,6 @@ Of four machines, the one with a feed's head can start no more processes. The fe
 Right: within 45 s the feed goes on. Seen: the source is tried on that machine for as long as it is short, and the
 run stands. With --control the feed's node is killed too: that is moved, and the head and the source follow it."""
 # Bug: 1608
-# Open: always
 import os
 import random
 import signal

@@ -2,7 +2,6 @@
 """docs/checklist.md: one `ms` writes a set for each sub-band. It is given the usual soft limit of 1,024 descriptors,
 and a run of 32 sub-bands. With --control there are 8."""
 # Bug: 1629
-# Open: always
 import sys
 
 from support.lab import Lab, T, design, ok
