@@ -113,7 +113,7 @@ std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
 }
 
 UdpListener::UdpListener(const Address& address, const std::string& interface) {
-  const SocketAddress local = find(address);
+  SocketAddress local = find(address);
   socket_ = open_for(local);
   if (set(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kWantedBufferBytes) < 0)
     set(socket_, SOL_SOCKET, SO_RCVBUF, kWantedBufferBytes);
@@ -124,7 +124,13 @@ UdpListener::UdpListener(const Address& address, const std::string& interface) {
   if (!is_ipv4(local)) set(socket_, IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
   if (is_group(local)) {
     set(socket_, SOL_SOCKET, SO_REUSEADDR, 1);  // For a second receiver on this host.
-    const group_req group{index_of(interface), local.storage};
+    group_req group{index_of(interface), local.storage};
+    if (!is_ipv4(local)) {  // Its scope names an interface too, and `bind` goes by that.
+      std::uint32_t& scope = reinterpret_cast<sockaddr_in6&>(local.storage).sin6_scope_id;
+      if (scope != 0 && group.gr_interface != 0 && scope != group.gr_interface)
+        throw BadInput(address + " is not on the interface " + interface);
+      scope = group.gr_interface = std::max(scope, group.gr_interface);
+    }
     or_fail(set(socket_, is_ipv4(local) ? IPPROTO_IP : IPPROTO_IPV6, MCAST_JOIN_GROUP, group), "join " + address);
   }
   or_fail(bind(fd(), local.get(), local.size), "listen on " + address);

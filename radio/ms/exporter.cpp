@@ -21,6 +21,10 @@ void check_room(const std::string& set, const MeasurementSet::Moment& moment) {
     throw Failure("its disk is full");
 }
 
+std::string path_aside(const std::string& set, Rounds rounds) {
+  return fmt::format("{}-{}-{}", set, rounds.first, rounds.end);
+}
+
 // On a file that the set shares with its stand-in. False if another process is writing it.
 bool try_lock(const std::string& set, Fd& lock) {
   lock = Fd(open((set + "/ANTENNA/table.f0").c_str(), O_RDONLY | O_CLOEXEC));
@@ -88,9 +92,9 @@ void Exporter::begin_set(const Scan& scan) {
   insist(try_lock(path_while_open(), lock_), "another `ms` is writing " + path_while_open());
   // It may be the only copy of rounds that have been trimmed, or soon will be.
   if (const std::optional<Rounds> partial = rounds_in_own(path_while_open())) {
-    put_aside_ = {fmt::format("{}-{}-{}", path_while_open(), partial->first, partial->end), *partial};
-    if (rounds_in_own(put_aside_->first) == partial) std::filesystem::remove_all(put_aside_->first);
-    std::filesystem::rename(path_while_open(), put_aside_->first);
+    const std::string aside = path_aside(path_while_open(), *partial);
+    if (rounds_in_own(aside) == partial) std::filesystem::remove_all(aside);
+    std::filesystem::rename(path_while_open(), aside);
   }
   insist_is_free(path_while_open());
 }
@@ -135,7 +139,7 @@ void Exporter::write(const Integration& integration) {
 
 // It is never removed, since it may have been flagged or calibrated.
 void Exporter::make_way_for_a_longer_set() {
-  const std::string aside = fmt::format("{}-{}-{}", path_, written_before_->first, written_before_->end);
+  const std::string aside = path_aside(path_, *written_before_);
   insist_is_free(aside);
   std::filesystem::rename(path_, aside);
   options_.say(fmt::format("the run has since gone on with that scan, so the earlier set is now {}", aside));
@@ -167,12 +171,21 @@ void Exporter::close_set() {
   if (is_by_scan() && is_whole) std::filesystem::rename(path_while_open(), path_);
   lock_ = {};
   for (const std::string& line : lines) options_.say(line);
-  if (!put_aside_) return;
-  const auto [path, had] = *std::exchange(put_aside_, std::nullopt);
-  if (is_whole || had.within(rounds_) == had) {
-    std::filesystem::remove_all(path);
-  } else {
-    options_.say(fmt::format("{} was written before, and has rounds that this set lacks", path));
+  drop_partial_sets(is_whole);
+}
+
+// Those that this process put aside, or an earlier one that was ended too.
+void Exporter::drop_partial_sets(bool is_whole) {
+  const std::filesystem::path partial = std::filesystem::absolute(path_while_open());
+  for (const auto& entry : std::filesystem::directory_iterator(partial.parent_path())) {
+    const std::string path = entry.path();
+    const std::optional<Rounds> had = path.starts_with(partial.string() + "-") ? rounds_in_own(path) : std::nullopt;
+    if (!had || path != path_aside(partial, *had)) continue;
+    if (is_whole || had->within(rounds_) == had) {
+      std::filesystem::remove_all(path);
+    } else {
+      options_.say(fmt::format("{} was written before, and has rounds that this set lacks", path));
+    }
   }
 }
 

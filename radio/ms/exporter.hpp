@@ -55,6 +55,7 @@ class Exporter {
   void await_write();
   void close();
   void close_set();
+  void drop_partial_sets(bool is_whole);
   void count_losses(const Integration& integration);
   std::map<std::string, std::string> origin();
   std::vector<std::string> summary();
@@ -73,9 +74,8 @@ class Exporter {
   std::uint32_t scan_ = 0;
   std::string lacks_;  // What part of its scan, in words, if any.
   std::uint64_t written_ = 0;
-  std::vector<Losses> losses_;                               // By input.
-  std::optional<Rounds> written_before_;                     // As a whole set.
-  std::optional<std::pair<std::string, Rounds>> put_aside_;  // A partial one.
+  std::vector<Losses> losses_;            // By input.
+  std::optional<Rounds> written_before_;  // As a whole set.
   std::optional<StandIn> stand_in_;
   Fd lock_;
   std::optional<MeasurementSet> set_;

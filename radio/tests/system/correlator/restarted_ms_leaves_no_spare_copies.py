@@ -2,7 +2,6 @@
 """docs/correlator.md: an earlier partial set stays only if it had rounds which are gone. `ms --follow` is ended twice
 within one scan, and nothing is trimmed. With --control it is ended once."""
 # Bug: 1634
-# Open: always
 import sys
 
 from support.lab import Lab, T, design, need, ok, until

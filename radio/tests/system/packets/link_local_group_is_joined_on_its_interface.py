@@ -2,7 +2,6 @@
 """A link-local group is heard on the interface that its scope or --interface names, on a host that has two. With
 --control the group is not link-local, and only --interface is tried."""
 # Bug: 1632
-# Open: always
 import subprocess
 import sys
 import time
