@@ -6,6 +6,7 @@ recording instead. With --control nothing is trimmed."""
 # Bug: 1642
 # Cases: pinned
 import sys
+import time
 
 from support.lab import flip, need, said, status, until
 from support.lab.guests import FRAME, GuestLab
@@ -14,12 +15,15 @@ with GuestLab() as c:
     c.cluster(3)
     c.record("--rate", "max", "--checkpoint-every", 100, "--retain", 6000, "--machines", 3)
     c.follow("guest")
-    c.feed_to(5000, "guest")
+    for end in range(4000, 6000, 300):  # Slowly, so that the guest has let its early checkpoints go.
+        c.feed_to(end, "guest")
+        time.sleep(1)
     if "pinned" in sys.argv:
         need(c.pin("sky", "burst", 1000, 1500).returncode == 0, "pin")
     if "--control" not in sys.argv:
-        c.trim_past(2000, "guest")
-    first = 1200 if "pinned" in sys.argv else c.fed - 3000
+        c.feed_to(8200, "guest")
+        need(until(lambda: (x := status(c, "sky")) and x["inputs"][0]["first"] > 1700, 60), "nothing is trimmed")
+    first = 1200 if "pinned" in sys.argv else 3000
     span = ["--from", first, "--to", first + 100]
     need(until(lambda: (x := status(c, "guest")) and not x["problems"], 60), "it lacks a copy")
 
