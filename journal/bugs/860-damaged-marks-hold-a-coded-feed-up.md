@@ -1,12 +1,14 @@
-# 860: A damaged file of marks can hold a coded feed up after a power cut
+# 860: A damaged file of marks held a coded feed up after a power cut
 
-**Open.** The power fails under load, one of a coded feed's machines stays off, and another's file `witnessed` is damaged or cannot be read: the feed may wait, and nothing is lost. Start that machine, or `forget` it.
+The power failed under load, one of a coded feed's five machines stayed off, and another's file `witnessed` was damaged. The feed waited.
 
-That falls short of P1 in the list of promises. It is the cost of the fix of [956](956-unreadable-marks-count-as-none.md), which lost acknowledged input, and was the worse bug.
+**Cause.** Since [956](956-unreadable-marks-count-as-none.md), a file that cannot be read may have had any mark. Only that file told a batch that was never acknowledged from one that two old disks had lost.
 
-**Why it is open.** The machines that are up look just as they do in 956, where the last batch had been acknowledged and two disks were old. Only that file told the two apart, so no seal can go on in one case and wait in the other.
-On six machines or more the others' marks are enough, and the feed goes on without that file. A second copy of the file would make it rarer, and no more. That has not been built.
+**Fix.** A mark counts once two files have it, so either alone shows all that have counted. Both are written when a machine first has a role in a coded feed, so that one can also show that there were none.
+A damaged one is written again then. If neither can be read, the feed still waits, as it must.
 
-**Test.** `tests/system/logs/coded_feed_goes_on_past_damaged_marks.py`, which is expected to fail.
+**Tests.** `tests/system/logs/coded_feed_goes_on_past_damaged_marks.py`, and `Marks.OneDamagedFileOfThemDoesNotHoldACodedFeedUp`.
+
+**Cost.** While a member lags or is dead, each mark takes two small syncs side by side, where it took one. A run's folder has the file `also-witnessed`. A folder with only the first file is read as before.
 
 **Found by** an independent checker, who reviewed the fix of 956.

@@ -14,12 +14,17 @@ struct FileOfMarks {
   TL_FIELDS(marks)
 };
 
-// By the drive's own bytes: the file is damaged, or says that it once was.
+// By the drive's own bytes: both files are damaged, or one says that they once were.
 bool has_lost_marks(const SimMachine& machine, RunId run, LogId log) {
-  const auto bytes = machine.computer().drive().durable(run_folder(run) + "/witnessed");
-  if (!bytes) return false;
-  const auto file = decode_file<FileOfMarks>(Buffer(std::string(*bytes)));
-  return !file || (file->marks.contains(~LogId{0}) && !file->marks.contains(log));
+  bool is_damaged = false;
+  for (const char* name : {"/witnessed", "/also-witnessed"}) {
+    const auto bytes = machine.computer().drive().durable(run_folder(run) + name);
+    if (!bytes) continue;
+    if (const auto file = decode_file<FileOfMarks>(Buffer(std::string(*bytes))))
+      return file->marks.contains(~LogId{0}) && !file->marks.contains(log);
+    is_damaged = true;
+  }
+  return is_damaged;
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ void HeldLog::take_roles() {
   fence(follower_);
   auto bequest = tail.is_being_sealed() ? std::nullopt : std::exchange(bequest_, std::nullopt);
   if (!has_role || head_ || follower_) return;
-  if (layout().is_feed) witness_.note_role(log_);
+  if (layout().is_feed) witness_.note_role(log_, tail.ensemble.code);
   Replica& replica = replicas_.at({tail.epoch, tail.ensemble.code.shard_of(*member)});
   if (member == 0)
     head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, witness_, furthest_read_,

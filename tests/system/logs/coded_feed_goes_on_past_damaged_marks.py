@@ -2,9 +2,8 @@
 """checker/promises/PROMISES.md, P1: the graph runs while two machines, most of etcd, and the input are to be had.
 
 The power fails while a coded feed's last batch, which was never acknowledged, is on its head and one other member. The head stays off, and that member's file of marks is damaged.
-The feed waits for the head. With `sound` the file is not damaged, and the feed goes on."""
+The feed goes on, on the word of the second file. With `sound` neither is damaged."""
 # Bug: 860
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
