@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Explores every state of the log's model.
+# Explores every state of the log's model, or of the one that MODEL names.
 #   check.sh holds [-DSWITCH...]      passes if no promise can be broken
 #   check.sh PROMISE [-DSWITCH...]    passes if that promise is broken, and prints the last steps that led there
 set -euo pipefail
+model=${MODEL:-log}.pml
 expected=$1
 shift
 
@@ -11,7 +12,7 @@ trap 'rm -rf "$scratch"' EXIT
 cp "$(dirname "$0")"/*.pml "$scratch"
 cd "$scratch"
 
-spin "$@" -a log.pml
+spin "$@" -a "$model"
 # A broken promise is found in less time than the optimiser takes.
 [[ $expected == holds ]] && level=2 || level=0
 # Every step touches shared state, so partial order reduction would only cost time.
@@ -23,5 +24,5 @@ if [[ $expected == holds ]]; then
   grep -q 'errors: 0' result && ! grep -qE 'too small|not completed' result
 else
   grep -q "assertion violated $expected " result
-  spin "$@" -t -p log.pml | grep -E 'proc +[0-9]+ ' | tail -n 200
+  spin "$@" -t -p "$model" | grep -E 'proc +[0-9]+ ' | tail -n 200
 fi

@@ -25,7 +25,8 @@ void tell_of_absent_disks(const ClusterMap& map) {
     }
   }
   if (map.unheard.size() >= 2) fmt::print("a run, a stop or a deletion that only those disks knew of is missing\n");
-  if (map.awaits_lone_disk())
+  const auto goes_on = [&](const auto& run) { return run.second.pledges.given.is_coded; };
+  if (map.awaits_lone_disk() && std::ranges::none_of(map.runs, goes_on))
     fmt::print("  others have restarted, and may have old disks, so the runs wait until it is started or forgotten\n");
 }
 
@@ -103,7 +104,7 @@ Action define(CLI::App& app) {
       "cannot wait, go on as a new run; the command for that is printed. `tidelock forget` closes the logs without\n"
       "disks that are gone for good, but does not let a run go on.\n\n"
       "One missing disk is waited for too if other machines have restarted, since theirs may be old. Start it, or\n"
-      "`tidelock forget` it, and the runs go on.");
+      "`tidelock forget` it, and the runs go on. A run that was under way on seven machines or more does not wait.");
   return [options] { return recover(*options); };
 }
 

@@ -4,7 +4,7 @@
 One of five machines is down, so a feed has four whole copies. The power fails, and one of the four stays off. Three machines are up with all of the input,
 and the feed takes no more."""
 # Bug: 793
-# Open: by timing
+# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

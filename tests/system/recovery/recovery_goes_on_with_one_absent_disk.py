@@ -3,7 +3,7 @@
 
 Five machines lose their power and etcd, and one stays off. After `recover` the feed takes nothing until that one is started or forgotten, since the others may have old disks."""
 # Bug: 712
-# Open: by timing
+# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
