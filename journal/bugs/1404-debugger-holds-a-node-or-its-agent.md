@@ -1,6 +1,6 @@
 # 1404: A debugger on a node stops the run, or hangs the agent
 
-**Open** for a node that is held between rounds. `gdb -p` is attached to a node, and left at its prompt. If the node was between rounds it is never replaced: the run stands, and `problems` is empty. If it was stuck in a round, which is when one attaches, the agent hangs after 6 s, and the whole machine is down while the debugger stays.
+**How it showed.** `gdb -p` is attached to a node, and left at its prompt. If the node was between rounds it is never replaced: the run stands, and `problems` is empty. If it was stuck in a round, which is when one attaches, the agent hangs after 6 s, and the whole machine is down while the debugger stays.
 
 **Promise.** A process that hangs, or is stopped by a signal, is restarted. A failure stays where it struck.
 
@@ -8,10 +8,11 @@
 
 **Fix.** `Process` reads the state and the tracer from `/proc`. A traced process is killed and not waited for; a timer collects it once its tracer lets go.
 
-**What was undone.** To count a traced stop as frozen mended the other half. But the tests of guests, alerts and crowded machines hold a node in just that way, and need another first.
+A traced stop counts as frozen if the process has not run since the last look. Without that condition, a node under `strace` could be replaced though it was getting on.
+The tests that used a debugger's stop to freeze a node unnoticed now send it into a loop round `pause`, and detach.
 
-**Cost.** A small read of `/proc` for each node, each second. A process that the kernel cannot kill, and nobody traces, is still waited for; that was not reproduced.
+**Cost.** A small read of `/proc` for each node, each second. A node cannot be kept at a breakpoint for over six seconds. A process that the kernel cannot kill, and nobody traces, is still waited for; that was not reproduced.
 
-**Test.** `tests/system/failover/node_held_by_a_debugger_is_replaced.py`.
+**Test.** `tests/system/failover/node_held_by_a_debugger_is_replaced.py`, and `node_held_between_rounds_is_replaced.py` beside it.
 
 **Found by** a tester of the core.

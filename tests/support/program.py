@@ -4,6 +4,7 @@ import ctypes
 import json
 import os
 import signal
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -12,7 +13,10 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 PROGRAM = BUILD / "tidelock"
 PATIENCE_S = int(os.environ.get("TIDELOCK_PATIENCE_S", 90))
-PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+PTRACE_POKETEXT, PTRACE_POKEUSER, PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 4, 6, 17, 0x4206, 0x4207
+AT_ENTRY = 9
+ORIG_RAX, RIP = 15 * 8, 16 * 8  # Where x86-64 keeps the call to restart, and the next instruction.
+PAUSE_FOR_EVER = bytes.fromhex("6a22 58 0f05 ebf9")  # push 34; pop rax; syscall; jmp back
 
 
 def attempt(*arguments, **options):
@@ -47,22 +51,30 @@ def named(entries, name):
     return next(entry for entry in entries if entry["name"] == name)
 
 
-def ptrace(request, pid):
-    if ctypes.CDLL(None, use_errno=True).ptrace(request, pid, None, None) != 0:
+def ptrace(request, pid, address=0, word=0):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, pid, ctypes.c_long(address), ctypes.c_long(word)) != 0:
         raise OSError(ctypes.get_errno(), "ptrace")
 
 
 @contextlib.contextmanager
 def frozen_unnoticed(pid):
-    """An agent replaces a node that a signal has stopped, after six seconds. Of a debugger's stop it is never told."""
+    """An agent replaces a node that a signal or a debugger has stopped, after six seconds. This one merely sleeps:
+    it is sent from wherever it is to a loop round pause(), which is written over the program's spent entry point."""
+    entry = dict(struct.iter_unpack("QQ", Path(f"/proc/{pid}/auxv").read_bytes()))[AT_ENTRY]
     ptrace(PTRACE_SEIZE, pid)
     ptrace(PTRACE_INTERRUPT, pid)
     assert os.WIFSTOPPED(os.waitpid(pid, 0)[1])
+    ptrace(PTRACE_POKETEXT, pid, entry, int.from_bytes(PAUSE_FOR_EVER, "little"))
+    ptrace(PTRACE_POKEUSER, pid, ORIG_RAX, -1)
+    ptrace(PTRACE_POKEUSER, pid, RIP, entry)
+    ptrace(PTRACE_DETACH, pid)
+    process = os.pidfd_open(pid)
     try:
         yield
     finally:
-        os.kill(pid, signal.SIGKILL)
-        os.waitpid(pid, 0)  # Until its debugger has, its agent cannot.
+        with contextlib.suppress(ProcessLookupError):  # Its run may have ended.
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+        os.close(process)
 
 
 class Run:

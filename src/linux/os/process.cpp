@@ -90,17 +90,17 @@ pid_t spawn(const ProcessOptions& options) {
   throw Failure(fmt::format("cannot {}: {}", action, error_text(error)));
 }
 
-// The first character of that field of the process's status, or `otherwise` if it cannot be read.
-char status_field(pid_t pid, std::string_view name, char otherwise) {
+// That field of the process's status, or `otherwise` if it cannot be read.
+std::string status_field(pid_t pid, std::string_view name, const char* otherwise) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(name)) return line[name.size()];
+    if (line.starts_with(name)) return line.substr(name.size());
   }
   return otherwise;
 }
 
 // Its stops and its death are then told to the tracer. We hear of the death only when that has taken note.
-bool is_traced(pid_t pid) { return status_field(pid, "TracerPid:\t", '0') != '0'; }
+bool is_traced(pid_t pid) { return status_field(pid, "TracerPid:\t", "0") != "0"; }
 
 void collect_later(EventLoop& loop, pid_t pid) {
   if (waitpid(pid, nullptr, WNOHANG) == 0) loop.after(1s, [&loop, pid] { collect_later(loop, pid); });
@@ -152,7 +152,10 @@ void Process::report_exit(const OnExit& on_exit) {
 
 bool Process::frozen() const {
   if (!running_) return false;
-  const char state = status_field(pid_, "State:\t", 'R');
+  const char state = status_field(pid_, "State:\t", "R")[0];
+  // A tracer such as strace stops it at every call, and lets it go on again.
+  const std::string stops = state == 't' ? status_field(pid_, "voluntary_ctxt_switches:\t", "") : "";
+  if (std::exchange(stops_when_held_, stops) == stops && !stops.empty()) return true;
   return state == 'T' || (state == 'Z' && is_traced(pid_));
 }
 

@@ -50,7 +50,8 @@ class Process {
 
   pid_t pid() const { return pid_; }
   bool running() const { return running_; }
-  bool frozen() const;  // Stopped by a signal, or dead and kept by a debugger.
+  // Stopped by a signal, held by a debugger since the last call, or dead and kept by one.
+  bool frozen() const;
   void signal(int number) const;
   void end() const;  // Without waiting for it.
 
@@ -64,6 +65,7 @@ class Process {
   bool own_group_;
   bool cleans_up_;
   bool running_ = true;
+  mutable std::string stops_when_held_;  // How often it had stopped, if a tracer held it at the last look.
   Fd pidfd_;
   Watch watch_;
   Lifetime life_;

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A debugger holds a node between two rounds. The run must go on."""
 # Bug: 1404
-# Open: always
 import os
 import sys
 from pathlib import Path
