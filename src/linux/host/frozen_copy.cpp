@@ -77,9 +77,21 @@ void reap_copies(int /*signal*/) {
   errno = error;
 }
 
+// The stage neither handles the signal, nor ignores it, nor blocks it to wait for it.
+bool has_no_use_for_sigchld() {
+  struct sigaction action {};
+  sigset_t blocked;
+  sigaction(SIGCHLD, nullptr, &action);
+  sigprocmask(SIG_BLOCK, nullptr, &blocked);
+  return (action.sa_handler == SIG_DFL || action.sa_handler == reap_copies) && (action.sa_flags & SA_NOCLDWAIT) == 0 &&
+         sigismember(&blocked, SIGCHLD) == 0;
+}
+
 }  // namespace
 
-bool can_freeze_stage() { return has_one_thread() && has_no_descriptors() && has_only_private_memory(); }
+bool can_freeze_stage() {
+  return has_no_use_for_sigchld() && has_one_thread() && has_no_descriptors() && has_only_private_memory();
+}
 
 Side make_frozen_copy(ControlBlock& control, Round cut) {
   sigset_t blocked;

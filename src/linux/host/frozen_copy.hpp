@@ -2,7 +2,7 @@
 //
 // A fork freezes only the private memory of one thread. It has no other threads, only their held locks and half-done
 // work. Shared memory, and whatever a descriptor leads to, go on changing under it. So a stage that has any of those
-// gets no copy, and waits while it is saved.
+// gets no copy, and waits while it is saved. So does one that uses SIGCHLD, by which the original hears of its copy.
 #pragma once
 
 #include "node/control_block.hpp"

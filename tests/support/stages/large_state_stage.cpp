@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <tidelock/stage.hpp>
 
 class LargeState : public tidelock::Stage {
@@ -13,11 +14,13 @@ class LargeState : public tidelock::Stage {
     if (place_ == "wiped") madvise(count_, kPage, MADV_WIPEONFORK);
     if (place_ == "left out") madvise(count_, kPage, MADV_DONTFORK);
     if (place_ == "descriptor") file_ = memfd_create("count", 0);
+    if (place_ == "handler") std::signal(SIGCHLD, [](int) { children_heard_ = children_heard_ + 1; });
   }
 
   void step(const tidelock::Step& step) override {
     store(load() + 1);
-    const std::uint32_t answer = place_ == "child" && step.round % 100 == 0 ? ask_a_child() : 0;
+    const bool has_children = place_ == "child" || place_ == "handler";
+    const std::uint32_t answer = has_children && step.round % 100 == 0 ? ask_a_child() : 0;
     for (std::uint32_t& word : step.ports[0].as<std::uint32_t>()) word = load() + answer;
   }
 
@@ -36,12 +39,13 @@ class LargeState : public tidelock::Stage {
   static constexpr std::size_t kPage = 4096;
 
   static std::uint32_t ask_a_child() {
+    children_heard_ = 0;
     const pid_t child = fork();
     if (child == 0) _exit(7);
     usleep(20'000);
     int status = 0;
     waitpid(child, &status, 0);
-    return WEXITSTATUS(status);
+    return WEXITSTATUS(status) + children_heard_;
   }
   std::uint32_t load() {
     if (file_ >= 0 && pread(file_, count_, sizeof *count_, 0) < 0) std::abort();
@@ -52,6 +56,7 @@ class LargeState : public tidelock::Stage {
     if (file_ >= 0 && pwrite(file_, count_, sizeof *count_, 0) < 0) std::abort();
   }
 
+  static inline volatile std::sig_atomic_t children_heard_ = 0;
   std::string place_;
   std::vector<std::uint32_t> padding_;
   std::uint32_t* count_;

@@ -49,6 +49,9 @@ class LargeState(Case):
     def test_a_stage_gets_the_exit_code_of_its_own_child(self):
         self.assert_restored_whole("child")
 
+    def test_a_stage_keeps_its_own_handler_of_sigchld(self):
+        self.assert_restored_whole("handler")
+
     def test_a_crash_in_every_save_fails_the_run(self):
         code, said = self.start(self.kept_in("nowhere")).finish()
         self.assertEqual(code, 1, said)
