@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "linux/disk/listing.hpp"
 #include "linux/os/limits.hpp"
 
 namespace tidelock {
@@ -37,8 +38,7 @@ FileDisk::FileDisk(Loop& loop, const fs::path& folder, std::uint64_t spare_bytes
 std::vector<FileInfo> FileDisk::list(const std::string& folder) {
   std::vector<FileInfo> files;
   std::vector<std::string> paths;
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_.path() / folder, error)) {
+  for (const fs::directory_entry& entry : list_entries(folder_.path() / folder)) {
     const std::string name = entry.path().filename();
     const std::string path = fs::path(folder) / name;
     if (name.ends_with(Folder::kDraftSuffix)) {
@@ -51,9 +51,6 @@ std::vector<FileInfo> FileDisk::list(const std::string& folder) {
     files.push_back({name, size});
     paths.push_back(path);
   }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    throw Failure(fmt::format("cannot list {}: {}", (folder_.path() / folder).string(), error.message()));
-  }
   make_durable(paths);
   std::ranges::sort(files, {}, &FileInfo::name);
   return files;
@@ -62,7 +59,7 @@ std::vector<FileInfo> FileDisk::list(const std::string& folder) {
 std::vector<std::string> FileDisk::list_folders(const std::string& folder) {
   std::vector<std::string> names;
   std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_.path() / folder, error)) {
+  for (const fs::directory_entry& entry : list_entries(folder_.path() / folder)) {
     if (entry.is_directory(error)) names.push_back(entry.path().filename());
   }
   return names;
@@ -71,10 +68,10 @@ std::vector<std::string> FileDisk::list_folders(const std::string& folder) {
 void FileDisk::make_durable(const std::vector<std::string>& paths) {
   if (all_synced_) return;
   files_listed_ += paths.size();
-  const bool synced = files_listed_ > kMaxSingleSyncs
-                          ? (all_synced_ = folder_.sync_file_system())
-                          : std::ranges::all_of(paths, [&](const std::string& path) { return folder_.sync(path); });
-  if (!synced) or_fail(-1, "sync the files in " + folder_.path().string());
+  const bool are_few = files_listed_ <= kMaxSingleSyncs;
+  if (are_few && std::ranges::all_of(paths, [&](const std::string& path) { return folder_.sync(path); })) return;
+  if (!are_few || errno == EMFILE || errno == ENFILE) all_synced_ = folder_.sync_file_system();  // It opens nothing.
+  if (!all_synced_) or_fail(-1, "sync the files in " + folder_.path().string());
 }
 
 void FileDisk::measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) {
@@ -175,18 +172,26 @@ void FileDisk::remove_folder(const std::string& folder) {
       std::ranges::any_of(changes_, [&](const auto& change) { return is_below(change.first); })) {
     return loop_.after(kFolderRetry, life_.guard([this, folder] { remove_folder(folder); }));
   }
+  going_.try_emplace(folder);
+  start_folder_removal(folder);
+}
+
+void FileDisk::start_folder_removal(const std::string& folder) {
   const auto remove_all = [this, folder, ticket = removal_pace_.ask()] {
     std::error_code error;
-    const std::vector<fs::path> paths(fs::recursive_directory_iterator(folder_.path() / folder, error), {});
+    std::vector<fs::path> paths;
+    for (fs::recursive_directory_iterator each(folder_.path() / folder, error), end; each != end; each.increment(error))
+      paths.push_back(*each);
     for (const fs::path& path : paths) {
       if (!fs::is_regular_file(path, error)) continue;
       folder_.remove_in_steps(path.lexically_relative(folder_.path()), RemovalPace::kStepBytes,
                               [&](std::uint64_t bytes) { removal_pace_.await_turn(bytes, ticket); });
     }
-    return fs::remove_all(folder_.path() / folder, error);
+    fs::remove_all(folder_.path() / folder, error);
+    return is_shortage(error);
   };
-  going_.try_emplace(folder);
-  remover_.submit(remove_all, [this, folder](std::uintmax_t) {
+  remover_.submit(remove_all, [this, folder](bool lacked_means) {
+    if (lacked_means) return loop_.after(kFolderRetry, life_.guard([this, folder] { start_folder_removal(folder); }));
     folder_.forget_names_in(folder);
     for (const Task& task : std::vector(std::move(going_.extract(folder).mapped()))) task();
   });

@@ -55,6 +55,7 @@ class FileDisk final : public Disk {
   std::uint64_t usable_bytes() const { return std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_; }
   bool has_room(Kind kind, std::uint64_t size);
   void start_removal(const std::string& path);
+  void start_folder_removal(const std::string& folder);
   void finish(const std::string& path, DiskResult result);
   bool waits_for_folder(const std::string& path, Task again);
   bool being_removed(const std::string& path) const;

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """A machine that runs short of descriptors is named and waited for, and no agent dies by itself.
 
-One agent has no free descriptor for some seconds, and meanwhile another run is submitted.
+One agent has no free descriptor for some seconds, and meanwhile another run is submitted. With `delete`, the first run
+is then stopped, audited and deleted; with `coordinator` likewise, and the agent is the one that coordinates.
 
-Right: the agent lives. Seen: it exits 1 with "cannot list .../runs/...: Too many open files". With --control it is
-just as short, but no order is given."""
+The agent must live, and catch up once it has descriptors again. With --control it is just as short, but no order is
+given."""
 # Bug: 1485
-# Open: always
+# Cases: delete, coordinator
 import resource
 import sys
 
@@ -18,11 +19,22 @@ with Lab() as c:
     need(c(*submit).returncode == 0, "submit")
     status = until(lambda: c.saved() > 3000 and c.healthy(), 60)
     need(status, "not healthy")
-    name = next(machine for machine in c.machines if machine != status["coordinator"])
+    name = next(each for each in c.machines if (each == status["coordinator"]) == ("coordinator" in sys.argv))
     agent = c.procs[name]
-    resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, (3, resource.prlimit(agent.pid, resource.RLIMIT_NOFILE)[1]))
+    folder, = (c.root / name / "runs").iterdir()
+    limits = resource.prlimit(agent.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     if "--control" not in sys.argv:
         c(*submit, "--name", "new", timeout=20)
+    deletes = bool({"delete", "coordinator"} & set(sys.argv))
+    for verb in ("stop", "audit", "delete") * deletes:
+        c(verb, "--run", "g", timeout=10)
     has_died = until(lambda: agent.poll() is not None, 10)
     print(f"agent {name} exits {agent.poll()}:", (c.root / f"{name}.log").read_text().splitlines()[-1])
-    sys.exit(int(bool(has_died)))
+    if has_died:
+        sys.exit(1)
+    resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, limits)
+    is_gone = not deletes or until(lambda: c("delete", "--run", "g") and not folder.exists(), 60)
+    is_well = until(c.healthy, 120)
+    print(f"what was deleted is gone: {is_gone}; problems: {until(c.status)['problems']}")
+    sys.exit(int(not is_gone or not is_well or agent.poll() is not None))
