@@ -22,6 +22,7 @@ ProcessDisk::ProcessDisk(Process& process)
 
 void ProcessDisk::keep_room(const RoomRequests& requests) {
   drive_.kept_bytes_ = kept_bytes_;
+  note_use(requests);
   grant(requests);
 }
 

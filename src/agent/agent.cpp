@@ -148,12 +148,19 @@ void Agent::obey(const Directive& directive) {
       if (order.source != map().find_machine(self_.name)) prober_.also_watch(order.source);
     }
   }
+  keep_room();  // Before the logs can take that of a checkpoint which has just been let go.
   if (!directive.wanted || (directive.wanted == offered_ && context_.loop.now() < offer_again_at_)) return;
   offered_ = directive.wanted;
   offer_again_at_ = context_.loop.now() + kOfferPause;
   plans_->read_offer(*offered_, [this](const std::optional<PlanOffer>& offer) {
     offer ? session_->send_offer(*offer) : follow_runs();
   });
+}
+
+void Agent::keep_room() {
+  RoomRequests requests;
+  for (const auto& [run, share] : shares_) requests[run] = share.room();
+  context_.disk.keep_room(requests);
 }
 
 void Agent::adjust_throttle() {
@@ -200,10 +207,8 @@ Report Agent::make_report() {
   report.outlived_etcd = has_caught_up_ && follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
-  RoomRequests room;
   std::vector<MachineId> silent;
   for (auto& [run, share] : shares_) {
-    room[run] = share.room();
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
     if (!of_run) continue;
@@ -213,7 +218,7 @@ Report Agent::make_report() {
     }
     report.runs[run] = std::move(*of_run);
   }
-  disk.keep_room(room);
+  keep_room();
   prober_.suspect(std::move(silent));
   return report;
 }

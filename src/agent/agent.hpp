@@ -46,6 +46,7 @@ class Agent {
   void obey(const Directive& directive);
   void scrub();
   void scrub_next_run();
+  void keep_room();
   void adjust_throttle();
   RunShare* share_of(RunId run) { return shares_.contains(run) ? &shares_.at(run) : nullptr; }
   Report make_report();

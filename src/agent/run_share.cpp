@@ -9,7 +9,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
              context.roles, context.throttle}),
       sources_(access_, context.host, plan_, logs_, [this] { return runner_ ? runner_->schedule_age() : 0s; }),
-      room_(context.disk.list(LogFileName::folder(plan_.run))),
+      room_(context.disk.list(LogFileName::folder(plan_.run)), context.log_tuning.file_bytes),
       computed_(std::make_unique<Computed>(*this)),
       counters_(
           context.loop, context.disk, plan_.run, [this] { run_nodes(); }, context.on_news) {}

@@ -50,7 +50,8 @@ class RunShare {
   // None is set aside for a run that has to leave room for others.
   RoomRequest room() const {
     if (to_leave_.by_checkpoints > 0) return {};
-    return room_.request(computed_ ? computed_->checkpoints.most_bytes_of_a_cut() : 0);
+    if (!computed_) return room_.request(0, 0);
+    return room_.request(computed_->checkpoints.most_bytes_of_a_cut(), computed_->checkpoints.bytes_on_disk());
   }
   bool disk_full() const { return logs_.disk_full() || (computed_ && computed_->checkpoints.disk_full()); }
 

@@ -114,6 +114,12 @@ std::vector<StoredCut> CheckpointStore::inventory() const {
   return cuts;
 }
 
+std::uint64_t CheckpointStore::bytes_on_disk() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [path, file] : files_) bytes += file.bytes;
+  return bytes;
+}
+
 bool CheckpointStore::is_writing() const {
   return std::ranges::any_of(snapshots_, [](const auto& kept) { return kept.second.on_disk == OnDisk::writing; });
 }

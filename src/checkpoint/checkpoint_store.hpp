@@ -35,6 +35,7 @@ class CheckpointStore {
   std::vector<Snapshot> find(Round cut, const std::vector<NodeId>& nodes) const;
   std::vector<StoredCut> inventory() const;
   std::uint64_t most_bytes_of_a_cut() const { return most_bytes_of_a_cut_; }  // Among those that it was to persist.
+  std::uint64_t bytes_on_disk() const;
 
   // Whether it has thrown away that node's snapshot of this cut or a later one, and has had none since.
   bool is_spoiled(Round cut, NodeId node) const { return spoiled_.contains(node) && cut <= spoiled_.at(node); }

@@ -47,7 +47,8 @@ struct CutDirective {
   Round saving = 0;                // but for this one.
   std::uint32_t most_pending = 0;  // Of the later ones. If there are more,
   std::vector<Round> thinned;      // these go.
-  TL_FIELDS(period, take, keep_from, retained, held, saving, most_pending, thinned)
+  bool is_pressing = false;        // Full disks stop the logs, so the one that is being saved may take the kept room.
+  TL_FIELDS(period, take, keep_from, retained, held, saving, most_pending, thinned, is_pressing)
 
   bool is_pending(Round cut) const { return cut > std::max(held, keep_from); }
   // What is on disk goes only once a later cut is safe. A new coordinator may not yet know that it is all there is.

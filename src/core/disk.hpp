@@ -35,6 +35,8 @@ inline constexpr Duration kFullDiskRetry = 500ms;
 struct RoomRequest {
   std::uint64_t bytes = 0;
   std::uint64_t leaving_bytes = 0;  // What must still be free afterwards.
+  std::uint64_t used_bytes = 0;     // Of that room, by its files. It is set aside again when they go.
+  std::uint64_t lent_bytes = 0;     // Likewise, but other writes wait until it is.
 };
 using RoomRequests = std::map<RunId, RoomRequest>;
 

@@ -16,40 +16,65 @@ std::uint64_t beyond(std::uint64_t bytes, std::uint64_t mark) { return bytes - s
 
 }  // namespace
 
+void KeptRoom::note_use(const RoomRequests& requests) {
+  recount([&] { latest_ = requests; });
+}
+
 void KeptRoom::grant(const RoomRequests& requests) {
   for_small_files_ = std::min(kSmallFilesBytes, capacity_bytes() / kLeastParts);
-  std::uint64_t kept = 0;
-  std::erase_if(granted_, [&](const auto& each) { return !requests.contains(each.first); });
-  for (const auto& [run, request] : requests) {
-    granted_[run] = std::min(granted_[run], request.bytes);
-    kept += granted_[run];
-  }
-  wanted_ = for_small_files_ + kept;
-  if (const std::lock_guard lock(filling_); margin_ > margin_after(kept)) margin_ = margin_after(kept);
+  std::map<RunId, std::uint64_t> lacking;
+  recount([&] {
+    std::erase_if(granted_, [&](const auto& each) { return !requests.contains(each.first); });
+    for (const auto& [run, request] : requests) {
+      const std::uint64_t granted = granted_[run] = std::min(granted_[run], request.bytes);
+      lacking[run] = unused_of(run, request.bytes) - unused_of(run, granted);
+    }
+  });
+  const std::uint64_t most_margin = margin_after(wanted_ - for_small_files_);
+  if (const std::lock_guard lock(filling_); margin_ > most_margin) margin_ = most_margin;
   if (const std::shared_lock lock(lending_); !fill()) return;
-  for (const auto& [run, request] : requests) {
-    const std::uint64_t more = request.bytes - granted_[run];
+  for (const auto& each : requests) {
+    const RoomRequest& request = each.second;
+    const std::uint64_t more = lacking[each.first];
     const std::uint64_t margin = std::min(lacking_margin(more), request.leaving_bytes);
-    if (grow(more, margin, request.leaving_bytes - margin)) granted_[run] = request.bytes;
+    // An agent that is restarted during a loan is granted it again, or the logs would take the room when it is freed.
+    if (more > 0 && free_bytes_() + for_small_files_ / 2 < request.leaving_bytes) continue;
+    grow(beyond(more, request.lent_bytes), margin, request.leaving_bytes - margin,
+         [&] { granted_[each.first] = request.bytes; });
   }
-  grow(0, lacking_margin(0), margin_after(kSmallFilesBytes) + for_small_files_);
+  grow(0, lacking_margin(0), margin_after(kSmallFilesBytes) + for_small_files_, [] {});
+}
+
+std::uint64_t KeptRoom::unused_of(RunId run, std::uint64_t bytes) const {
+  return latest_.contains(run) ? beyond(bytes, latest_.at(run).used_bytes) : bytes;
+}
+
+void KeptRoom::recount(const Task& change) {
+  const std::lock_guard lock(counting_);
+  change();
+  std::uint64_t bytes = for_small_files_ + growing_;
+  for (const auto& [run, granted] : granted_) bytes += unused_of(run, granted);
+  wanted_ = bytes;
 }
 
 // In steps, so that no write waits long, and agents that share the disk see each other before it is full. An agent that
 // is restarted on a full disk finds a little less than it held, because of small files, and must get that back.
-bool KeptRoom::grow(std::uint64_t bytes, std::uint64_t margin_bytes, std::uint64_t leaving_bytes) {
+void KeptRoom::grow(std::uint64_t bytes, std::uint64_t margin_bytes, std::uint64_t leaving_bytes,
+                    const Task& on_granted) {
   bytes += margin_bytes;
   for (std::uint64_t taken = 0; taken < bytes; taken += kGrowthBytes) {
     const std::shared_lock lock(lending_);
     const bool fits = free_bytes_() + for_small_files_ / 2 >= leaving_bytes + bytes - taken;
-    wanted_ = fits ? wanted_ + std::min(kGrowthBytes, bytes - taken) : wanted_ - taken;
+    recount([&] { growing_ = fits ? std::min(taken + kGrowthBytes, bytes) : 0; });
     fill();
-    if (!fits) return false;
+    if (!fits) return;
   }
   const std::lock_guard lock(filling_);
   margin_ += margin_bytes;
-  wanted_ -= margin_bytes;
-  return true;
+  recount([&] {
+    growing_ = 0;
+    on_granted();
+  });
 }
 
 DiskResult KeptRoom::leave_to(std::uint64_t bytes, const Write& write) {

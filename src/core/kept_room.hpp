@@ -27,6 +27,8 @@ class KeptRoom {
   virtual ~KeptRoom() = default;
 
   std::uint64_t held_bytes() const { return held_; }
+  // Heeds only their `used_bytes`, but never waits for the medium.
+  void note_use(const RoomRequests& requests);
   // Gives back what is no longer asked for, and takes what it can of the rest. One call at a time.
   void grant(const RoomRequests& requests);
   // For this write, of so many bytes, the disk is full unless the reserve is whole or some of the margin is left.
@@ -47,7 +49,9 @@ class KeptRoom {
   virtual Allocation allocate(std::uint64_t offset, std::uint64_t bytes) = 0;
   virtual bool truncate(std::uint64_t bytes) = 0;
 
-  bool grow(std::uint64_t bytes, std::uint64_t margin_bytes, std::uint64_t leaving_bytes);
+  std::uint64_t unused_of(RunId run, std::uint64_t bytes) const;
+  void recount(const Task& change);
+  void grow(std::uint64_t bytes, std::uint64_t margin_bytes, std::uint64_t leaving_bytes, const Task& on_granted);
   std::uint64_t margin_after(std::uint64_t bytes) const;
   std::uint64_t lacking_margin(std::uint64_t more_bytes) const;
   DiskResult keep_margin(std::uint64_t bytes, const Write& write, const Claim& claim) const;
@@ -58,9 +62,12 @@ class KeptRoom {
   void shrink_by(std::uint64_t bytes);
 
   FreeBytes free_bytes_;
+  std::mutex counting_;  // Guards the next three.
   std::map<RunId, std::uint64_t> granted_;
+  RoomRequests latest_;
+  std::uint64_t growing_ = 0;  // Towards a grant.
   std::atomic<std::uint64_t> for_small_files_ = 0;
-  std::atomic<std::uint64_t> wanted_ = 0;  // The sum of those.
+  std::atomic<std::uint64_t> wanted_ = 0;  // The sum of those, less what files use of the grants.
   // What a refill leaves free, and the logs may write meanwhile. As much is held besides, so that costs no checkpoint.
   std::atomic<std::uint64_t> margin_ = 0;
   std::uint64_t entering_margin_ = 0;  // Of the writes that are under way.

@@ -22,6 +22,7 @@ constexpr Duration kLateMemory = 60s;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 constexpr Duration kStallPatience = 2s;
+constexpr Duration kTrimPatience = 5s;  // Until a trim that is due has freed its room.
 
 bool is_same(const StoredCut& one, const StoredCut& other) {
   return one.cut == other.cut && one.durable == other.durable && one.nodes == other.nodes;
@@ -91,6 +92,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     const auto is_gone = [&](Round cut) { return !part.has_whole(cut); };
     if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
     if (first > 0 && !plan.is_audit() && part.has_whole(first)) recorded = {first};  // Even if it came late.
+    make_way_for_logs(part, plan, reports, progress);
     choose_retained(part, plan, recorded);
     const Round front = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
@@ -351,6 +353,37 @@ bool CutKeeper::is_stranded(PartId id, const Plan& plan, const Progress& progres
   return !plan.halted && std::ranges::all_of(logs, is_mended) && std::ranges::any_of(logs, is_before_a_gap);
 }
 
+bool CutKeeper::lacks_room(const Part& part, const Plan& plan, const RunReports& reports) {
+  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  return std::ranges::any_of(part.logs, [&](LogId log) {
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    return std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+  });
+}
+
+// An old checkpoint goes when trimming passes it, and that may take the very room which it has. So while full disks
+// stop the logs, those go one by one. The oldest is the last, since it serves the most rounds. One that
+// only some disks had room for is completed, which makes the last an old one.
+void CutKeeper::make_way_for_logs(Part& part, const Plan& plan, const RunReports& reports,
+                                  const Progress& progress) const {
+  std::erase_if(part.given_up, [&](Round cut) { return !part.cuts.contains(cut) || cut >= part.safe; });
+  Round spare = 0;
+  for (const Round cut : part.directive.retained) {
+    if (cut < part.safe && !part.given_up.contains(cut) && part.cuts.contains(cut)) spare = cut;
+  }
+  Round ends = 0;
+  if (part.safe > 0 && part.bytes >= kMiB && plan.state == RunState::running && plan.options.retain != kForever &&
+      lacks_room(part, plan, reports)) {
+    for (const LogId log : part.logs) ends += progress.committed(log);
+  }
+  if (ends == 0 || ends != part.cramped.first) part.cramped = {ends, loop_.now()};
+  const bool is_stuck = loop_.now() - part.cramped.second >= kTrimPatience;
+  part.directive.is_pressing = is_stuck && spare == 0;
+  if (!is_stuck || spare == 0) return;
+  part.given_up.insert(spare);
+  part.cramped.second = loop_.now();
+}
+
 // A part that full disks have stopped reaches no cut ahead of it, and its last may be far behind. Nothing could ever be
 // trimmed then. But rounds whose output is saved can be run again with no room at all, and a cut taken on the way.
 void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
@@ -364,18 +397,15 @@ void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& pl
   };
   for (const NodeId node : part.nodes)
     note(node, progress.nodes[node].generation == plan.generation ? progress.nodes[node].round : 0);
-  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
-  bool lacks_room = false;
   bool would_trim = false;
   for (const LogId log : part.logs) {
     const Round end = progress.committed(log);
-    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
     if (!graph_->is_feed(log)) note(graph_->log(log).node, end);
-    lacks_room |= std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
     would_trim |= end - std::min(end, plan.options.retain) > usable;
   }
-  const bool is_stalled = lacks_room && would_trim && passed > usable && part.best_start == part.usable &&
-                          plan.options.is_original() && !start.restoring && !plan.halted && part.passed_cut == 0;
+  const bool is_stalled = would_trim && passed > usable && lacks_room(part, plan, reports) &&
+                          part.best_start == part.usable && plan.options.is_original() && !start.restoring &&
+                          !plan.halted && part.passed_cut == 0;
   if (!is_stalled || passed != part.stalled.first) part.stalled = {is_stalled ? passed : 0, loop_.now()};
   if (loop_.now() - part.stalled.second >= kStallPatience)
     std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
@@ -421,6 +451,7 @@ void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<
   }
   // The oldest serves if the run stops now, and the newest few once trimming has caught up.
   if (retained.size() > kMostRetained) retained.erase(retained.begin() + 1, retained.end() - (kMostRetained - 1));
+  std::erase_if(retained, [&](Round cut) { return part.given_up.contains(cut); });
   // A pin that has no record keeps one of these instead.
   for (const auto& [name, pin] : plan.pins) {
     const auto cut = candidates.lower_bound(pin.held.first);
@@ -442,6 +473,7 @@ Round CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress)
   }
   CutLoad load(*graph_, plan);
   for (const NodeId node : part.nodes) load.add(node);
+  part.bytes = load.bytes();
   part.save_period = std::max(kShortestSavePeriod, from_seconds(static_cast<double>(load.bytes()) / kSavedBytesPerS));
   part.schedule.expect(plan.expected_rate(*graph_), 3 * plan.report_period(), load.bytes());
   all_heard ? part.schedule.note(loop_.now(), reading, plan.options.clock.rate) : part.schedule.lose_track();
@@ -483,6 +515,8 @@ std::vector<MachineId> CutKeeper::keepers_of(MachineId origin, Medium medium, co
   const auto usual = is_running && !keepers_.any_has_room() ? Keepers::Disk::any : Keepers::Disk::roomy;
   while (trusted.size() < enough) {
     MachineId keeper = keepers_.next(origin, trusted, asked, enough, usual);
+    if (keeper == kNoMachine && is_running && medium == Medium::disk)
+      keeper = keepers_.next(origin, trusted, asked, enough, Keepers::Disk::any);
     if (keeper == kNoMachine && is_running && !keepers_.are_enough(asked, enough))
       keeper = keepers_.next(origin, asked, {}, enough, Keepers::Disk::any);
     if (keeper == kNoMachine) break;

@@ -86,12 +86,15 @@ class CutKeeper {
     Round whole = 0;  // The latest that every node has taken.
     Round held = 0;
     Round safe = 0;
-    std::size_t enough = 2;  // Disks, for that.
+    std::size_t enough = 2;   // Disks, for that.
+    std::uint64_t bytes = 0;  // Of one cut, on the machine that has most.
     Time save_at{};
     CutDirective directive;
     std::pair<Round, Time> stalled;  // On full disks: the last cut that it has passed and saved, and since when.
     Round passed_cut = 0;            // One that it goes back to take,
     Generation passed_in = 0;        // and the generation that had passed it.
+    std::pair<Round, Time> cramped;  // On full disks: the sum of its logs' ends, and since when.
+    std::set<Round> given_up;        // Old cuts that make way for those logs.
 
     bool has_whole(Round cut) const { return cuts.contains(cut) && cuts.at(cut).size() == nodes.size(); }
   };
@@ -126,6 +129,8 @@ class CutKeeper {
   bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
   void go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
                          const Progress& progress);
+  static bool lacks_room(const Part& part, const Plan& plan, const RunReports& reports);
+  void make_way_for_logs(Part& part, const Plan& plan, const RunReports& reports, const Progress& progress) const;
   void choose_saving(Part& part, const Plan& plan, const RunReports& reports) const;
   void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const;
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;

@@ -209,6 +209,7 @@ bool FileDisk::waits_for_folder(const std::string& path, Task again) {
 
 // Not among the writers, or a large request could pass for a disk that hangs.
 void FileDisk::keep_room(const RoomRequests& requests) {
+  reserve_.note_use(requests);
   std::uint64_t asked_bytes = 0;
   for (const auto& [run, request] : requests) asked_bytes += request.bytes;
   if (grant_at_ == kNever || (loop_.now() < grant_at_ && asked_bytes == asked_bytes_)) return;

@@ -67,6 +67,30 @@ TEST_F(SmallDisk, WhatIsFreedDuringALoanGoesBackToTheReserve) {
   EXPECT_EQ(fill_with_a_checkpoint(), 16 * kMiB);
 }
 
+// Bug: 1215
+TEST_F(SmallDisk, TheRoomOfACheckpointThatGoesIsKeptForTheNext) {
+  used = 16 * kMiB;
+  const RoomRequests requests{{1, {.bytes = 32 * kMiB, .used_bytes = 16 * kMiB}}};
+  reserve.note_use(requests);
+  reserve.grant(requests);
+  EXPECT_GE(fill_with_a_log(), 24 * kMiB);
+  reserve.note_use({{1, {.bytes = 32 * kMiB}}});
+  used -= 16 * kMiB;
+  fill_with_a_log();
+  EXPECT_GE(fill_with_a_checkpoint(), 32 * kMiB);
+}
+
+// Bug: 1215
+TEST_F(SmallDisk, AnAgentThatIsRestartedDuringALoanGetsItsRoomBack) {
+  used = capacity - 2 * kMiB;
+  const RoomRequests requests{{1, {.bytes = 32 * kMiB, .used_bytes = 16 * kMiB, .lent_bytes = 16 * kMiB}}};
+  reserve.note_use(requests);
+  reserve.grant(requests);
+  used -= 16 * kMiB;
+  EXPECT_EQ(fill_with_a_log(), 0);
+  EXPECT_EQ(fill_with_a_checkpoint(), 16 * kMiB);
+}
+
 TEST_F(SmallDisk, AMomentWithNoRoomDuringALoanCostsTheLogsNothing) {
   const RoomRequests requests{{1, {.bytes = 16 * kMiB}}};
   reserve.grant(requests);
