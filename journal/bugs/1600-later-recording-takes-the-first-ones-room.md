@@ -1,11 +1,17 @@
 # 1600: A later recording takes the room that the first has claimed
 
-**Open.** With no fault, a recording retains 300 MiB on disks of 600. Before it has that much, a second is submitted, to record 450 MiB. That takes all it wants. The first fills the disks short of its retention, never trims, and takes no more input. A second with no last round gives way, as it should.
+**How it showed.** With no fault, a recording retains 300 MiB on disks of 600. Before it has that much, a second is submitted, to record 450 MiB. That takes all it wants. The first fills the disks short of its retention, never trims, and takes no more input. A second with no last round gives way, as it should.
 
 **Promise.** docs/sizing.md: a recording that fits claims its room, and a later one "gets only what is left when you submit it".
 
 **Cause.** `claims_of` judges whether each recording fits by the free bytes alone, without the claims of earlier ones. `RoomAccount::left_for_others` then lets any that fits leave nothing.
 
-**Test.** `tests/system/disks/later_recording_leaves_the_first_its_room.py`.
+**Fix.** Runs are steered in the order in which their schedules began. A recording's feeds leave free what the earlier ones need in order to end, or to free a file.
+
+**Not chosen.** To count the later one as not fitting would also have stopped its outputs and checkpoints, and so kept it from freeing its own input.
+
+**Cost.** The later recording stops sooner. Its room for checkpoints, and the output of input that it has already, are still taken without asking.
+
+**Test.** `tests/system/disks/later_recording_leaves_the_first_its_room.py`, and `SmallDisks.ALaterRecordingLeavesTheFirstItsRoom`.
 
 **Found by** a tester of the core.

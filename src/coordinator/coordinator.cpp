@@ -206,14 +206,20 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
       if (plan.computes()) plan.end_cells(machine);
     }
   }
-  RoomClaims claims;
-  for (const auto& [id, run] : state_.runs) add_claims(claims, run.claims());
-  for (auto& [id, run] : state_.runs) {
+  ClaimsAround claims;
+  std::set<std::pair<Sequence, RunId>> oldest_first;
+  for (const auto& [id, run] : state_.runs) {
+    add_claims(claims.all, run.claims());
+    oldest_first.emplace(map().runs.at(id).submitted_in.sequence, id);
+  }
+  for (const auto& [began, id] : oldest_first) {
+    OpenRun& run = state_.runs.at(id);
     const Plan& plan = map().runs.at(id);
     Ties ties = state_.ties_of(plan, next);
     ties.may_trim = !holds_trims_;
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
               state_.detector.calling_roll(), ties, claims);
+    add_claims(claims.earlier, run.claims());
     for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;

@@ -1,5 +1,9 @@
 #include "coordinator/runs/feed_limits.hpp"
 
+#include <cmath>
+
+#include "coordinator/facts/survey.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -8,6 +12,7 @@ constexpr double kCheckpointsKept = 8;
 // So much is always allowed, so that the graph never waits for a feed that waits for the graph.
 constexpr double kLeastLeadBytes = 8 * kMiB;
 constexpr double kLeastLeadS = 0.5;
+constexpr double kChangeOfCodeBytes = 16 * kMiB;  // For the rounds that are written under both.
 
 // What a run needs of one machine's disk.
 struct Room {
@@ -19,6 +24,7 @@ struct Room {
   double owed_bytes = 0;            // For the output of the input that is there.
   double most_owed_bytes = 0;       // For all the output that will ever be kept.
   double lagging_bytes = 0;         // Of input that some feeds lack, and others have got past.
+  double way_back_bytes = 0;        // See add_way_back().
   RoomClaim of_others;
 
   double left_of(double free_bytes) const {
@@ -35,6 +41,36 @@ struct Room {
 };
 
 double rounds_between(Round first, Round end) { return static_cast<double>(end - std::min(first, end)); }
+
+// While machines are away, a feed takes more of each disk. If that filled them short of the retention, nothing would
+// ever be trimmed. So it leaves what it needs, once they are back, to get as far as freeing a file.
+void add_way_back(std::vector<Room>& rooms, const Plan& plan, const RunSteering& run, const RunReports& reports) {
+  if (plan.options.retain == kForever || plan.ended()) return;
+  const auto is_narrow = [k = Code::choose(true, reports.in_service()).k](const LogLayout& log) {
+    return log.is_feed && !log.borrowed && log.tail.ensemble.code.k < k;
+  };
+  const bool is_for_want_of_room =
+      reports.workers() >= reports.in_service() && reports.roomy_seats().machines() < reports.workers();
+  if (is_for_want_of_room || std::ranges::none_of(plan.logs, is_narrow)) return;
+  const Seats all(reports.racks(), [&](MachineId id) { return is_in_service(reports.cluster(), id); });
+  const Code usual = all.code(true, reports.in_service());
+  for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    if (log.borrowed || log.tail.ensemble.code.k >= usual.k) continue;
+    const auto oldest =
+        std::ranges::find_if(log.sealed, [&](const Segment& each) { return each.rounds.end > log.trimmed; });
+    const Rounds segment = oldest != log.sealed.end() ? oldest->rounds : Rounds{log.tail.first, kForever};
+    const auto each = static_cast<double>(copy_bytes(log, usual, usual.shard_of(0), 1));
+    const double in_a_file = std::max(2.0, std::floor(kFileBytes / usual.k / each));
+    const double rest_of_a_file = std::min(in_a_file - std::fmod(rounds_between(segment.first, log.trimmed), in_a_file),
+                                           rounds_between(log.trimmed, segment.end));
+    const Round end = run.progress().committed(feed);
+    const double rounds = rounds_between(0, plan.options.retain) - rounds_between(log.trimmed, end) + rest_of_a_file;
+    for (const Member& member : log.tail.ensemble.members)
+      rooms[member.machine].way_back_bytes +=
+          each * std::min(std::max(rounds, 1.0), rounds_between(end, plan.options.rounds));
+  }
+}
 
 std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run, const RoomAccount& account) {
   std::vector<Room> rooms(plan.machines.size());
@@ -98,7 +134,10 @@ Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReport
     const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
     if (!free_bytes) continue;
     const Room& room = rooms[member.machine];
-    if (const double left = account.left_by_logs(member.machine); left > 0)
+    double left = log.is_feed ? account.left_by_feeds(member.machine) : account.left_by_outputs(member.machine);
+    if (log.is_feed && room.way_back_bytes > 0 && room.way_back_bytes <= static_cast<double>(*free_bytes))
+      left = std::max(left, room.way_back_bytes + kChangeOfCodeBytes);
+    if (left > 0)
       fit.beside_others = std::min(fit.beside_others, (static_cast<double>(*free_bytes) - left) / room.all_bytes);
     if (!log.is_feed) continue;
     const double most_free = account.room_in_place_of(member.machine, log);
@@ -113,7 +152,8 @@ Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReport
 FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
                        const RoomAccount& account) {
   FeedLimits limits;
-  const std::vector<Room> rooms = rooms_of(plan, run, account);
+  std::vector<Room> rooms = rooms_of(plan, run, account);
+  add_way_back(rooms, plan, run, reports);
   const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
   const CutShape& shape = run.cuts().shape();
   // One sender may supply several feeds in step, so all that are connected go by the same front.

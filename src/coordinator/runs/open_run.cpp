@@ -73,7 +73,7 @@ void OpenRun::hear(Report& report, const Graph* graph) {
 }
 
 void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-                    bool calling_roll, const Ties& ties, RoomClaims claims) {
+                    bool calling_roll, const Ties& ties, const ClaimsAround& claims) {
   if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
     steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
   }
@@ -81,7 +81,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (steering_) steering_->steer(next, with_room, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
   if (has_counts() && plan.has_started()) {
     unfit_repairs_ = unfit_repairs(plan, with_room);
-    share_room(plan, reports, std::move(claims));
+    share_room(plan, reports, claims);
     silences_.update(plan, steering_->graph(), reports, loop_.now());
   }
   if (has_counts() && plan.has_started())
@@ -108,14 +108,14 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
 }
 
-void OpenRun::share_room(const Plan& plan, const RunReports& reports, RoomClaims claims) {
-  const RoomAccount account(plan, steering_->graph(), reports, std::move(claims), claims_);
+void OpenRun::share_room(const Plan& plan, const RunReports& reports, const ClaimsAround& claims) {
+  const RoomAccount account(plan, steering_->graph(), reports, claims, claims_);
   tight_disks_ = account.disks_to_go_round(tight_disks_);
   room_to_leave_ = account.left_by_the_rest();
   feed_limits_ = feed_limits(plan, *steering_, reports, account);
   limits_by_head_.clear();
   for (const auto& [log, end] : feed_limits_.ends) limits_by_head_[plan.logs[log].tail.head()][log] = end;
-  claims_ = claims_of(plan, *steering_, reports);
+  claims_ = claims_of(plan, *steering_, reports, claims_);
 }
 
 void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {

@@ -22,9 +22,8 @@ class OpenRun {
   // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.
   void hear(Report& report, const Graph* graph);
   // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
-  // `claims` are those of all open runs.
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-             bool calling_roll, const Ties& ties, RoomClaims claims);
+             bool calling_roll, const Ties& ties, const ClaimsAround& claims);
   // For a re-run. `excess` is the worst lateness among the live runs, if there are any.
   void set_pace(const Plan& plan, std::optional<Duration> excess);
   Duration excess_lateness() const { return lateness_.excess(); }
@@ -57,7 +56,7 @@ class OpenRun {
 
  private:
   bool has_counts() const { return steering_ && steering_->progress().run != 0; }
-  void share_room(const Plan& plan, const RunReports& reports, RoomClaims claims);
+  void share_room(const Plan& plan, const RunReports& reports, const ClaimsAround& claims);
 
   Loop& loop_;
   RunId run_;

@@ -41,7 +41,8 @@ double bytes_held(const LogLayout& log, Holder member, Rounds rounds) {
 // How much more a recording's logs will take of one disk.
 struct Growth {
   double kept_bytes = 0;    // For the rounds that they are to keep.
-  double most_bytes = 0;    // With those that have yet to be trimmed, or share a file with them.
+  double vital_bytes = 0;   // With those that share a file with them,
+  double most_bytes = 0;    // and those that have yet to be trimmed.
   double soon_bytes = 0;    // In the next few seconds.
   double unread_bytes = 0;  // Of the input that is there already.
 };
@@ -69,6 +70,7 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
       Growth& growth = growths[member.machine];
       growth.kept_bytes += std::clamp(kept, 0.0, to_come);
       const double to_fill_a_file = std::min(kept + file_bytes, std::max(kept, 0.0) + in_an_hour);
+      growth.vital_bytes += std::clamp(to_fill_a_file, 0.0, to_come);
       growth.most_bytes += std::clamp(to_fill_a_file + soon, soon, to_come);
       growth.soon_bytes += soon;
       if (log.is_feed)
@@ -87,7 +89,7 @@ double checkpoints_to_come(const Plan& plan, const RunSteering& run) {
 
 }  // namespace
 
-RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports) {
+RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports, const RoomClaims& before) {
   if (!is_recording(plan)) return {};
   const bool trims = plan.options.retain != kForever && !plan.ended();
   // Such a run frees room only if it can save outputs and a checkpoint, wherever it moves to, or once it is resumed.
@@ -96,18 +98,26 @@ RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports&
   RoomClaims claims;
   for (const Growth& growth : growth_of(plan, run, trims)) {
     const auto free_bytes = static_cast<double>(reports.free_bytes(claims.size()).value_or(0));
+    // The others write until just the claim is free, so a little more must not make it lapse.
+    const bool has_fitted = claims.size() < before.size() && before[claims.size()].needed_bytes > 0;
+    const double room_bytes = free_bytes + std::min(free_bytes, has_fitted ? kMarginBytes : kFileBytes / 4);
     // Files for which the disk could never have room are no reason to keep others off it.
-    const double logs_bytes = growth.most_bytes <= free_bytes
+    const bool files_fit = growth.vital_bytes <= room_bytes;
+    const double logs_bytes = files_fit
                                   ? growth.most_bytes
                                   : std::min(growth.most_bytes, growth.kept_bytes + growth.soon_bytes + kMarginBytes);
     const double all_bytes = std::ceil(std::max(least_bytes, logs_bytes + checkpoints_bytes));
     const bool has_a_bound = !plan.ended() && (trims || plan.options.rounds != kForever);
+    const bool fits = has_a_bound && growth.kept_bytes <= room_bytes;
     // One that nearly fits may yet be given room. A retention that is far too long for the disks is no claim.
-    claims.push_back({has_a_bound && growth.kept_bytes <= free_bytes ? all_bytes : 0,
+    claims.push_back({fits ? all_bytes : 0,
                       growth.kept_bytes <= free_bytes + std::min(free_bytes, kMarginBytes)
                           ? all_bytes
                           : std::ceil(std::max(least_bytes, growth.soon_bytes)),
-                      trims ? growth.unread_bytes : 0});
+                      trims ? growth.unread_bytes : 0,
+                      !fits       ? 0
+                      : files_fit ? growth.vital_bytes
+                                  : growth.kept_bytes});
   }
   return claims;
 }
@@ -119,13 +129,19 @@ void add_claims(RoomClaims& total, const RoomClaims& more, double times) {
     total[id].needed_bytes += times * more[id].needed_bytes;
     total[id].wanted_bytes += times * more[id].wanted_bytes;
     total[id].spare_bytes += times * more[id].spare_bytes;
+    total[id].vital_bytes += times * more[id].vital_bytes;
   }
 }
 
-RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, RoomClaims all,
+RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, ClaimsAround claims,
                          const RoomClaims& own)
-    : plan_(plan), reports_(reports), all_(std::move(all)), checkpoint_bytes_(checkpoint_bytes(plan, graph)) {
+    : plan_(plan),
+      reports_(reports),
+      all_(std::move(claims.all)),
+      earlier_(std::move(claims.earlier)),
+      checkpoint_bytes_(checkpoint_bytes(plan, graph)) {
   all_.resize(plan.machines.size());
+  earlier_.resize(plan.machines.size());
   others_ = all_;
   add_claims(others_, own, -1);
 }
@@ -138,7 +154,7 @@ double RoomAccount::left_for_others(MachineId id) const {
 }
 
 // They stop short of the run's own checkpoint, without which nothing could be trimmed.
-double RoomAccount::left_by_logs(MachineId id) const {
+double RoomAccount::left_by_outputs(MachineId id) const {
   const double bytes = left_for_others(id);
   return bytes > 0 && plan_.options.guest ? bytes + std::max(kFileBytes / 2, checkpoint_bytes_) : bytes;
 }
@@ -148,7 +164,7 @@ std::vector<RoomToLeave> RoomAccount::left_by_the_rest() const {
   const auto whole = [](double bytes) { return static_cast<std::uint64_t>(std::clamp<double>(bytes, 0, kForever)); };
   std::vector<RoomToLeave> rooms;
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    const double by_logs = left_by_logs(id);
+    const double by_logs = left_by_outputs(id);
     rooms.push_back({.by_repairs = whole(all_[id].wanted_bytes),
                      .by_last_copies = whole(all_[id].needed_bytes),
                      .by_checkpoints = whole(left_for_others(id)),
@@ -164,9 +180,9 @@ MachineSet RoomAccount::disks_to_go_round(const MachineSet& before) const {
   for (const LogLayout& log : plan_.logs) least_bytes += log.borrowed ? 0 : shares() * log.frame_bytes;
   MachineSet tight = MachineSet::where(plan_.machines.size(), [&](MachineId id) {
     const std::optional<std::uint64_t> free_bytes = reports_.free_bytes(id);
-    return free_bytes && left_by_logs(id) > 0 &&
+    return free_bytes && left_by_feeds(id) > 0 &&
            static_cast<double>(*free_bytes) <
-               left_by_logs(id) + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
+               left_by_feeds(id) + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
   });
   const Seats others(reports_.racks(), [&](MachineId id) {
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && !tight.contains(id);

@@ -1,7 +1,7 @@
 // The one account of each disk's room. The recordings claim what they have yet to write, and every writer is told how
 // much it must leave free. In order of precedence:
 //
-//   1. recordings that fit, by their retention or their last round;
+//   1. recordings that fit, by their retention or their last round, and of those the one that began first;
 //   2. other recordings, failed ones among them, and the repair of a last copy;
 //   3. other repairs, guests, replays and imports.
 //
@@ -17,22 +17,31 @@ struct RoomClaim {
   double needed_bytes = 0;  // By those that fit, until they end or trimming frees as much as they write.
   double wanted_bytes = 0;  // That, and enough for the rest to go on for now.
   double spare_bytes = 0;   // Of input that is ahead of the graph, which will be freed with no more being sent.
+  double vital_bytes = 0;   // The part of the first without which they would never end, or free any.
 };
 using RoomClaims = std::vector<RoomClaim>;  // By machine.
 
-RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports);
+// `before` is the last answer.
+RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports, const RoomClaims& before);
 void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
+
+struct ClaimsAround {
+  RoomClaims all;      // Of the open runs,
+  RoomClaims earlier;  // and of those that began before this one.
+};
 
 // The account as it bears on one run, in one step. It refers to the plan and the reports.
 class RoomAccount {
  public:
   static constexpr double kFileBytes = LogTuning{}.file_bytes;  // A trim frees whole files.
 
-  RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, RoomClaims all, const RoomClaims& own);
+  RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, ClaimsAround claims,
+              const RoomClaims& own);
 
   const RoomClaim& of_others(MachineId id) const { return others_[id]; }
   // What the run's logs must leave free there, and what its other writers must.
-  double left_by_logs(MachineId id) const;
+  double left_by_feeds(MachineId id) const { return std::max(left_by_outputs(id), earlier_[id].vital_bytes); }
+  double left_by_outputs(MachineId id) const;
   std::vector<RoomToLeave> left_by_the_rest() const;
   // Every open run may be given the same room, and the figure is a moment old. So each takes one of so many shares.
   double shares() const { return static_cast<double>(reports_.cluster().open.size() + 1); }
@@ -50,6 +59,7 @@ class RoomAccount {
   const Plan& plan_;
   const RunReports& reports_;
   RoomClaims all_;
+  RoomClaims earlier_;
   RoomClaims others_;
   double checkpoint_bytes_;
   double room_on_two_ = room_on_each_of(2);

@@ -83,6 +83,15 @@ TEST_F(SmallDisks, SoDoesARunWithNoEnd) {
   EXPECT_TRUE(ends(sky));
 }
 
+// Bug: 1600
+TEST_F(SmallDisks, ALaterRecordingLeavesTheFirstItsRoom) {
+  add("abc", 32);
+  const RunId sky = record("sky", {.rounds = 16 * kPerMiB, .clock = {.rate = 32}});
+  world.run_for(1s);
+  record("scan", {.rounds = 24 * kPerMiB, .clock = {.rate = 256}});
+  EXPECT_TRUE(ends(sky));
+}
+
 TEST_F(SmallDisks, ACheckpointHasRoomThoughAnotherProgramFillsThem) {
   add("abc", 128);
   const RunId run = submit("sky", {.rounds = 60 * kPerMiB, .clock = {.rate = 128}, .retain = 64}, 256);

@@ -9,7 +9,6 @@ of its retention, so it never trims. With --control `scan` has no last round, an
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1600
-# Open: always
 import os
 import shutil
 import subprocess

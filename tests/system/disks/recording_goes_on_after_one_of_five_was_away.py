@@ -10,7 +10,6 @@ all five up. With --control no machine is off.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1602
-# Open: always
 import os
 import shutil
 import subprocess

@@ -9,7 +9,6 @@ and `scan` takes their room too. `sky` stands for good. With --control `scan` is
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1603
-# Open: always
 import os
 import shutil
 import subprocess
