@@ -7,11 +7,15 @@
 **Fix.** A client draws a numbered ticket from the coordinator, and then sends its order with it. An order that would undo one with a later ticket fails, whether it arrives late or was still waiting (`coordinator/runs/order_book`).
 An order may also be late on its way from the coordinator to etcd, so that the next finds nothing to do. That one now waits until the earlier write has landed or cannot.
 
-**Rejected.** The clients' clocks do not agree. The version of the map that the client had seen does not move when the later order changes nothing, as when a pin is given again.
+At first the book went with its coordinator. A command that was still running gave its order to the next, which did not know what the last had taken meanwhile.
+So a command now keeps its ticket, and the cluster's record has the last 64 orders, each written together with its effect. A recovery takes them from the disks' copies of that record.
+
+**Rejected.** To fail every order whose coordinator has changed would fail commands in each failover. The clients' clocks do not agree. The version of the map that the client had seen does not move when the later order changes nothing, as when a pin is given again.
 Failing every order that any later one has passed would fail commands that merely run side by side.
 
 **Cost.** One more round trip for each order, and the last 4,096 orders in the coordinator's memory. A command that is overtaken while it runs exits 1.
-The book does not outlive its coordinator. Nor does the order of a command that has ended; but one that is still running gives its order to the next coordinator, which does not know what the last one took meanwhile.
+The cluster's record has a new field, of up to 5 KB, and an order that changes nothing now takes a write to etcd. One that is held across a change of coordinator and 64 other orders counts as overtaken.
+An order that changed no plan may be on no disk, and so is forgotten if etcd is lost.
 
 **Tests.** `tests/sim/runs/late_orders_test.cpp`, and the cases `interrupted` of `tests/system/failover/late_copy_of_an_order_spares_the_next.py`.
 

@@ -26,7 +26,7 @@ void ControlCall::keep_trying() {
 
   if (request_.call != 0) ++request_.resends;
   if (request_.call == 0 && !request_.only_reads()) request_.call = view_.loop().random() | 1;
-  if (asked_ != coordinator.incarnation) request_.is_carried_over |= std::exchange(request_.ticket, 0) != 0;
+  if (asked_ != coordinator.incarnation) request_.is_carried_over |= request_.ticket.number != 0;
   request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;
   if (request_.verb == Verb::set_standing && request_.standing == Standing::forgotten)
@@ -40,7 +40,7 @@ void ControlCall::keep_trying() {
   connection_->on_message = [this](const Message& message) {
     auto answer = expect<Answer>(message);
     if (lacks_ticket()) {
-      well_formed(answer.ticket != 0, "an answer with no ticket");
+      well_formed(answer.ticket.number != 0, "an answer with no ticket");
       request_.ticket = answer.ticket;
       return send_next();
     }

@@ -14,7 +14,7 @@ class ControlCall {
 
  private:
   void keep_trying();
-  bool lacks_ticket() const { return request_.needs_ticket() && request_.ticket == 0; }
+  bool lacks_ticket() const { return request_.needs_ticket() && request_.ticket.number == 0; }
   void send_next();
 
   ClusterView& view_;

@@ -1,29 +1,10 @@
 // What a client asks of the coordinator. Each request can be repeated harmlessly.
 #pragma once
 
+#include "cluster/order.hpp"
 #include "cluster/status.hpp"
 
 namespace tidelock {
-
-enum class Verb : std::uint8_t {
-  status,
-  submit,
-  stop,
-  seal,  // The operator accepts that a log ends at what the machines that are up have of it.
-  set_standing,
-  rebalance,
-  list,    // The status, with every run and not only the open ones.
-  remove,  // The command `delete`.
-  recover,
-  open,  // Somebody wants to read a run that has ended, or to append to its feed.
-  pin,
-  unpin,
-  plan,     // A client that gets no answer from etcd asks for the run's plan, if there is one after `known`.
-  confirm,  // The outputs of a run that was made from an archive have been found identical to the archive's.
-  ticket,   // For the order that is to follow; see coordinator/runs/order_book.hpp.
-};
-
-using Ticket = std::uint64_t;
 
 struct Request {
   static constexpr std::uint8_t kType = 4;
@@ -50,8 +31,8 @@ struct Request {
   std::uint64_t call = 0;               // Random, and the same each time that one order is sent.
   std::uint32_t resends = 0;
   bool with_telling_links = false;  // Besides those of `links_of`; see cluster/by_stage.hpp.
-  Ticket ticket = 0;                // Of an order, from the coordinator that it is sent to.
-  bool is_carried_over = false;     // It had a ticket of an earlier coordinator.
+  Ticket ticket;                    // Of an order.
+  bool is_carried_over = false;     // That is an earlier coordinator's.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
             known, links_of, to, forgets_disk, call, resends, with_telling_links, ticket, is_carried_over)
 
@@ -88,7 +69,7 @@ struct Answer {
   Buffer plan;
   Revision pulse = kAbsent;          // With a status or a plan: the last that it wrote. A copy of etcd lacks that.
   std::vector<Incarnation> unheard;  // With a plan: the record's agents that have never reported to it.
-  Ticket ticket = 0;
+  Ticket ticket;
   TL_FIELDS(refusal, status, failure, cluster, plan, pulse, unheard, ticket)
 };
 

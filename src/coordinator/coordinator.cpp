@@ -63,7 +63,10 @@ void Coordinator::receive(Session& session, const Message& message) {
   const auto request = expect<Request>(message);
   if (request.to != self_) return sessions_.close(session);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
-  if (request.verb == Verb::ticket) return send(*session.connection, Answer{.ticket = state_.orders.draw()});
+  if (request.verb == Verb::ticket) {
+    const Ticket ticket = state_.orders.draw(map(), loop_.unix_time());
+    return send(*session.connection, Answer{.ticket = ticket});
+  }
   if (is_overtaken(request)) return sessions_.close(session);
   // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
   if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())

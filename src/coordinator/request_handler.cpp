@@ -82,10 +82,23 @@ bool RequestHandler::has_closed(const ClusterMap& map) const {
          entry->state != RunState::deleted && !state_.working_set.damaged().contains(request_.run);
 }
 
-// Nothing until that is known. Empty if the order is for no run that there is.
-std::optional<std::string> RequestHandler::run_name(const ClusterMap& map) const {
-  if (request_.verb == Verb::submit) return request_.name;
-  return request_.is_an_order_for_a_run() ? name_of(request_.run, map) : "";
+// Nothing until that is known. A run that there is not has an empty name.
+std::optional<OrderBook::Subject> RequestHandler::subject(const ClusterMap& map) const {
+  std::optional<std::string> name = request_.is_an_order_for_a_run() ? name_of(request_.run, map) : "";
+  RunId other = 0;
+  std::string other_pin;
+  if (request_.verb == Verb::submit) {
+    name = request_.name;
+    if (request_.options.rerun) other = request_.options.rerun->feeds;
+    if (request_.options.guest) other = request_.options.guest->host;
+  } else if (const Plan* plan = map.find(request_.run); plan != nullptr && !request_.name.empty()) {
+    if (plan->options.guest) other = plan->options.guest->host;
+    if (const auto pin = plan->pins.find(request_.name); pin != plan->pins.end() && pin->second.owner)
+      std::tie(other, other_pin) = std::tie(pin->second.owner->guest, pin->second.owner->pin);
+  }
+  const std::optional<std::string> other_name = other != 0 ? name_of(other, map) : "";
+  if (!name || !other_name) return std::nullopt;
+  return OrderBook::Subject{*name, *other_name, other_pin};
 }
 
 std::optional<std::string> RequestHandler::name_of(RunId run, const ClusterMap& map) const {
@@ -106,10 +119,10 @@ bool RequestHandler::has_been_carried_out(const ClusterMap& map) const {
 Outcome RequestHandler::try_in_turn(const ClusterMap& map, Proposal& next) {
   OrderBook& book = state_.orders;
   const Position now = map.history.now();
-  const std::optional<std::string> name = run_name(map);
-  if (!name) return {};
-  book.enter(request_, *name);
-  const bool is_overtaken = book.is_overtaken(request_) && !has_been_carried_out(map);
+  const std::optional<OrderBook::Subject> names = subject(map);
+  if (!names) return {};
+  book.enter(request_, *names);
+  const bool is_overtaken = book.is_overtaken(request_, map) && !has_been_carried_out(map);
   if (is_overtaken ? book.may_yet_be_written(request_, now) : book.may_yet_be_undone(request_, now)) {
     ++next.last_order;  // Of all the writes that follow from one map only one succeeds, so any change settles that.
     return {};
@@ -117,12 +130,22 @@ Outcome RequestHandler::try_in_turn(const ClusterMap& map, Proposal& next) {
   if (is_overtaken) return kOvertaken;
   const RunId latest = next.latest;
   Outcome outcome = try_once(map, next);
-  // Commands that name no run go on meaning the one that the operator submitted last.
   if (request_.verb == Verb::submit && next.latest != latest &&
-      book.is_submitted_after(name_of(latest, next).value_or(""), request_))
-    next.latest = latest;
+      book.is_submitted_after(name_of(latest, next).value_or(""), request_, map))
+    rank_before(latest, map, next);
   if (outcome.kind == Result::pending && !has_been_carried_out(map)) book.note_proposed(request_, now);
-  return outcome;
+  if (outcome.kind == Result::refused || outcome.kind == Result::failed || map.phase != Phase::normal) return outcome;
+  return book.record(request_, map, next) ? outcome : Outcome{};
+}
+
+// Commands that name no run go on meaning the one that the operator submitted last, also when that is chosen anew.
+void RequestHandler::rank_before(RunId later, const ClusterMap& map, Proposal& next) const {
+  Plan& plan = next.runs.at(std::exchange(next.latest, later));
+  const Plan* before = map.find(plan.run);
+  const std::uint64_t theirs =
+      next.find(later) != nullptr ? next.find(later)->submitted_at : state_.index.find(later)->submitted_at;
+  const std::uint64_t least = std::max(before != nullptr ? before->orders : 0, map.history.recovered_at) + 1;
+  plan.submitted_at = plan.orders = std::max(least, std::min(request_.ticket.number, theirs - 1));
 }
 
 Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {

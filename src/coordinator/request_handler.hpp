@@ -30,10 +30,11 @@ class RequestHandler {
 
  private:
   bool has_closed(const ClusterMap& map) const;
-  std::optional<std::string> run_name(const ClusterMap& map) const;
+  std::optional<OrderBook::Subject> subject(const ClusterMap& map) const;
   std::optional<std::string> name_of(RunId run, const ClusterMap& map) const;
   bool has_been_carried_out(const ClusterMap& map) const;
   Outcome try_in_turn(const ClusterMap& map, Proposal& next);
+  void rank_before(RunId later, const ClusterMap& map, Proposal& next) const;
   Outcome try_once(const ClusterMap& map, Proposal& next);
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);

@@ -4,6 +4,7 @@
 #include "cluster/reconcile.hpp"
 #include "cluster/versions.hpp"
 #include "coordinator/runs/guests.hpp"
+#include "coordinator/runs/order_book.hpp"
 #include "coordinator/runs/run_requests.hpp"
 
 namespace tidelock {
@@ -592,6 +593,7 @@ void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
   const bool is_latest = then.sequence() >= next.members_from;
   next.members_from = std::max(next.members_from, then.sequence());
   next.last_order = std::max(next.last_order, then.last_order);
+  for (const TakenOrder& order : then.orders) remember(order, next.orders);
   next.owners.insert(then.owners.begin(), then.owners.end());
   if (is_latest) next.released = then.released;
   next.doubts_heard_disks |= is_latest && then.doubts_heard_disks && !then.unheard.empty();

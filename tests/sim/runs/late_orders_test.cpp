@@ -145,5 +145,76 @@ TEST_P(PausedOrders, ACommandThatWakesIsToldThatItWasOvertaken) {
 
 INSTANTIATE_TEST_SUITE_P(WithAnotherCoordinator, PausedOrders, testing::Bool());
 
+// The coordinator that took the later order is gone by the time the command wakes.
+struct OrdersThatOutliveTheirCoordinator : LateOrders {
+  Process* command = nullptr;
+
+  void hold(const Request& order) {
+    command = &intercept(order).first;
+    command->pause();
+  }
+  void replace_coordinator() {
+    SimMachine& machine = cluster.machine(cluster.map().coordinator.name);
+    machine.computer().cut_power();
+    world.run_for(5s);
+    machine.start();
+    world.run_for(5s);
+  }
+  // Why it failed.
+  std::string wake() {
+    command->resume();
+    world.run_until([&] { return answer.has_value(); }, world.now() + 20s);
+    return answer.value().refusal + answer.value().failure;
+  }
+  void expect_overtaken() { EXPECT_THAT(wake(), testing::HasSubstr("a later order has overtaken this one")); }
+};
+
+TEST_F(OrdersThatOutliveTheirCoordinator, BringNoRetentionBack) {
+  hold(submission(500));
+  give(submission(kForever));
+  replace_coordinator();
+  expect_overtaken();
+  EXPECT_EQ(cluster.plan().options.retain, kForever);
+}
+
+TEST_F(OrdersThatOutliveTheirCoordinator, SpareAPinThatTheNextWasGivenAgain) {
+  give(pin(Verb::pin));
+  hold(pin(Verb::unpin));
+  replace_coordinator();
+  give(pin(Verb::pin));
+  replace_coordinator();
+  expect_overtaken();
+  EXPECT_TRUE(status().pins.contains("burst"));
+}
+
+TEST_F(OrdersThatOutliveTheirCoordinator, UndoNoneThatHasBeenForgotten) {
+  hold(submission(500));
+  give(submission(kForever));
+  for (int count = 0; count < 70; ++count) give(pin(Verb::unpin, std::to_string(count).c_str()));
+  replace_coordinator();
+  expect_overtaken();
+  EXPECT_EQ(cluster.plan().options.retain, kForever);
+}
+
+TEST_F(OrdersThatOutliveTheirCoordinator, UndoNoneThatEtcdHasLost) {
+  hold(submission(500));
+  give(submission(kForever));
+  cut_all_power();
+  lose_etcd();
+  start_all();
+  recover(4);
+  expect_overtaken();
+  EXPECT_EQ(cluster.plan().options.retain, kForever);
+}
+
+TEST_F(OrdersThatOutliveTheirCoordinator, AreCarriedOutIfTheyUndoOnlyEarlierOnes) {
+  give(pin(Verb::pin));
+  hold(pin(Verb::unpin));
+  give(pin(Verb::pin, "flare"));
+  replace_coordinator();
+  EXPECT_EQ(wake(), "");
+  EXPECT_FALSE(status().pins.contains("burst"));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -7,7 +7,6 @@ deleted instead.
 
 Right: dawn gets the frames. Seen: they are acknowledged for dusk. With --control the first order never arrives."""
 # Bug: 1646
-# Open: always
 # Cases: deleted
 import os
 import sys

@@ -7,7 +7,6 @@ gives the guest's `pin` again, which exits 0. Then the first order arrives.
 
 Right: the pinned input stays. Seen: it is trimmed. With --control the first order never arrives."""
 # Bug: 1645
-# Open: always
 import sys
 
 from support.lab import need, until
