@@ -18,7 +18,9 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       self_{
           config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set, config_.bandwidth,
           config_.host, config_.rack,    config_.processor},
-      network_(network),
+      follower_(loop, store_, self_),
+      detours_(network, follower_.map(), self_.incarnation),
+      network_(detours_),
       context_{loop,
                network_,
                disk,
@@ -28,7 +30,6 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                std::make_shared<CommitLatencies>(),
                std::make_shared<Throttle>(loop),
                [this] { session_->report_now(); }},
-      follower_(loop, store_, self_),
       graphs_(loop, disk, store_, [this] { follow_runs(); }),
       prober_(loop, network, network_, follower_.map(), self_.incarnation),
       closed_(loop, disk),
@@ -40,6 +41,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
                          if (first.type == AskBypass::kType)
                            return lend_store(std::move(connection), expect<AskBypass>(first));
+                         if (first.type == AskDetour::kType)
+                           return detours_.adopt(std::move(connection), expect<AskDetour>(first));
                          if (first.type == AskOrphan::kType) {
                            const bool is_in_term = expect<AskOrphan>(first).term == map().history.now().term;
                            if (is_in_term && session_ && session_->is_orphaned())
@@ -140,6 +143,7 @@ void Agent::follow_runs() {
 
 void Agent::obey(const Directive& directive) {
   has_caught_up_ |= directive.has_caught_up;
+  detours_.follow(directive.beyond);
   for (const auto& [run, part] : directive.runs) {
     // Until its folder fits the plan, a checkpoint that it took could be counted on, and then be dropped.
     if (RunShare* share = share_of(run); share != nullptr && plans_->may_obey(map().runs.at(run)))

@@ -5,6 +5,7 @@
 #include "agent/folder/plan_files.hpp"
 #include "agent/run_share.hpp"
 #include "agent/session/coordinator_session.hpp"
+#include "agent/session/detours.hpp"
 #include "agent/session/prober.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/store_bypass.hpp"
@@ -58,9 +59,10 @@ class Agent {
   BypassServer bypasses_;
   AgentConfig config_;
   Machine self_;
+  MapFollower follower_;
+  Detours detours_;
   NotingNetwork network_;
   RunShare::Context context_;
-  MapFollower follower_;
   RunGraphs graphs_;
   std::optional<PlanFiles> plans_;  // Once the folder is known to be this machine's.
   Prober prober_;

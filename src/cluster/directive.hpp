@@ -110,8 +110,9 @@ struct Directive {
   std::optional<PlanFileName> wanted;       // Send this, as a PlanOffer.
   std::uint32_t tolerance_ms = UINT32_MAX;  // How late it lets a machine be that its peers miss, and so may be itself.
   std::uint32_t sent_ms = 0;                // On the coordinator's clock. It wraps round.
-  bool has_caught_up = false;  // Its disk has the latest plan of every run that rests on it, however old it was.
-  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms, has_caught_up)
+  bool has_caught_up = false;     // Its disk has the latest plan of every run that rests on it, however old it was.
+  std::vector<MachineId> beyond;  // A partition; see agent/session/detours.hpp.
+  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms, has_caught_up, beyond)
 };
 
 }  // namespace tidelock

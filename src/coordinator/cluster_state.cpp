@@ -33,6 +33,9 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
                       "machine {} is refused, since it has the address of {}, {}; give each its own with --advertise",
                       name, other.name, other.address));
   }
+  if (std::ranges::count(detector.beyond(), id) > 0)
+    problem(fmt::format("machine {} is set aside while it is cut off from others, which reach it through {}", name,
+                        map.coordinator.name));
   if (map.stragglers.contains(id)) {
     entry.straggler = map.stragglers.at(id);
     problem(fmt::format("machine {} {}; it will be tried again", name, entry.straggler->describe()));

@@ -271,7 +271,8 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
                         state_.recovery.wanted_from(machine),
                         static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms),
                         static_cast<std::uint32_t>(loop_.now() / 1ms),
-                        caught_up.contains(machine)};
+                        caught_up.contains(machine),
+                        state_.detector.beyond()};
     for (auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =

@@ -400,7 +400,7 @@ void FailureDetector::heed_standings(ClusterRecord& cluster) {
   }
   takes_work_.resize(cluster.machines.size());
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
-    takes_work_[id] = is_alive(id) && cluster.machines[id].cores > 0 &&
+    takes_work_[id] = is_alive(id) && cluster.machines[id].cores > 0 && !partitions_.is_beyond(id) &&
                       (cluster.standing(id) == Standing::in_service || (in_service < 2 && !cluster.is_released(id)));
   }
 }

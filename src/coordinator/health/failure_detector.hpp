@@ -40,7 +40,8 @@ class FailureDetector {
   std::size_t listed() const { return roll_.size(); }  // The machines as of the last update. It knows no others.
   bool is_alive(MachineId id) const { return roll_[id] != nullptr; }
   const Roll& roll() const { return roll_; }
-  // Alive, and not drained. A drain gives way when fewer than two machines would be left, unless it is complete.
+  // Alive, and neither drained nor beyond a partition. A drain gives way when fewer than two machines would be left,
+  // unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
   std::size_t workers() const { return std::ranges::count(takes_work_, true); }
   const Racks& racks() const { return racks_; }
@@ -70,6 +71,7 @@ class FailureDetector {
   void accuse(const Accusation& accusation) { stragglers_.accuse(accusation); }
 
   bool seems_deaf(MachineId id) const { return partitions_.seems_deaf(id); }
+  const std::vector<MachineId>& beyond() const { return partitions_.beyond(); }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
   bool is_late(MachineId id) const;  // Its last report may no longer be true.

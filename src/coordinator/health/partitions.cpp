@@ -10,6 +10,8 @@ Duration stale_complaint(const Roll& roll) { return 1s + grace_for_peers(roll.si
 
 // Complaints that overload causes come and go. One that has stood this many times as long is of a partition.
 constexpr int kLastingComplaint = 4;
+constexpr std::size_t kLossesSurvived = 2;
+constexpr Duration kTimeToFailOver = 2s;
 
 bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
   return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
@@ -78,7 +80,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
       mending |= is_mending(plan, id, *roll[id]);
       if (plan.computes()) nodes += std::ranges::count(plan.placement, id);
     }
-    return std::tuple(-std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
+    return std::tuple(!is_beyond(id), -std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
                       machine.name == map.coordinator.name, awaited, !mending, nodes);
   };
 
@@ -90,6 +92,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   // The worthiest stays, and all that it cannot reach go. So none goes for the sake of one that goes too, and of two
   // groups that have lost each other, one is left whole.
   const auto age = [&](MachineId one, MachineId other) { return now - since_.at(std::minmax(one, other)); };
+  const auto is_at_work = [&](MachineId id) { return map.machines[id].up && !is_beyond(id); };
   std::set<MachineId> kept;
   std::map<MachineId, MachineId> set_aside;  // Each with one that it is cut off from.
   const std::size_t heard = roll.present();
@@ -98,17 +101,30 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
     kept.insert(id);
     for (const MachineId peer : peers_of.at(id)) {
       if (kept.contains(peer) || heard - set_aside.size() <= 2) continue;
-      if (!map.machines[peer].up || age(id, peer) >= stale_complaint(roll)) set_aside.try_emplace(peer, id);
+      if (!is_at_work(peer) || age(id, peer) >= stale_complaint(roll)) set_aside.try_emplace(peer, id);
     }
   }
   // So many new complaints may mean overload, which fewer machines would only make worse.
   const std::size_t sudden = std::ranges::count_if(set_aside, [&](const auto& pair) {
-    return map.machines[pair.first].up && age(pair.first, pair.second) < kLastingComplaint * stale_complaint(roll);
+    return is_at_work(pair.first) && age(pair.first, pair.second) < kLastingComplaint * stale_complaint(roll);
   });
-  const bool is_overload = sudden > std::max<std::size_t>(2, heard / 3);
+  if (sudden > std::max<std::size_t>(2, heard / 3))
+    std::erase_if(set_aside, [&](const auto& pair) { return is_at_work(pair.first); });
+  exclude(set_aside, roll, now);
+}
+
+void Partitions::exclude(const std::map<MachineId, MachineId>& set_aside, Roll& roll, Time now) {
+  std::erase_if(aside_since_, [&](const auto& each) { return !set_aside.contains(each.first); });
+  std::vector<MachineId> beyond;
   for (const auto& [id, peer] : set_aside) {
-    if (!is_overload || !map.machines[id].up) roll.exclude(id, {Exclusion::Cause::cut_off, peer});
+    const Time since = aside_since_.try_emplace(id, now).first->second;
+    if (is_beyond(id) || (set_aside.size() > kLossesSurvived && now - since >= kTimeToFailOver)) {
+      beyond.push_back(id);
+    } else {
+      roll.exclude(id, {Exclusion::Cause::cut_off, peer});
+    }
   }
+  beyond_ = std::move(beyond);
 }
 
 }  // namespace tidelock

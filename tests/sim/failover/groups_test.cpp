@@ -1,8 +1,9 @@
 // Groups of machines that lose each other, as when the link between two switches fails, and all reach the coordinator.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "cluster/sim_cluster.hpp"
+#include "cluster/sim_source.hpp"
 #include "graph/graph_file.hpp"
 #include "hunt/narrator.hpp"
 
@@ -17,7 +18,7 @@ struct Groups : testing::TestWithParam<std::tuple<std::string, int>> {
   SimCluster cluster{world};
 
   // A chain through all the machines. m0 starts first, and so coordinates.
-  void SetUp() override {
+  void begin(bool has_feed) {
     const auto machines = static_cast<std::uint32_t>(sides.size());
     cluster.add_machines(1);
     world.run_for(100ms);
@@ -26,11 +27,23 @@ struct Groups : testing::TestWithParam<std::tuple<std::string, int>> {
     for (std::uint32_t i = 0; i < machines; ++i) {
       text += fmt::format("[[node]]\nname = 'n{0}'\nstage = '{1}'\nparams = {{ seed = 1 }}\nmachine = 'm{0}'\n", i,
                           i == 0 ? "noise" : "mix");
+      if (has_feed && i + 2 >= machines) {
+        text += fmt::format("[[node]]\nname = 'f{0}'\nstage = 'input'\nsource = '{{from}}'\nmachine = 'm{0}'\n", i);
+        text += fmt::format("[[link]]\nfrom = 'f{0}'\nto = 'n{0}'\n", i);
+      }
       if (i > 0) text += fmt::format("[[link]]\nfrom = 'n{}'\nto = 'n{}'\n", i - 1, i);
     }
     text += fmt::format("[[output]]\nname = 'out'\nfrom = 'n{}'\n", machines - 1);
     const Graph graph = parse_graph(text, "chain.toml", cluster.workload().catalog);
-    ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = 100}, .machines = machines}));
+    cluster.workload().run_source = [this](const SourceJob& job, SimSource& source) {
+      source.print([this, next = std::stoull(job.command)]() mutable {
+        const Round due = std::max<Round>(next, world.now() / 10ms + 100);
+        return Buffer(std::string(16 * (due - std::exchange(next, due)), 'x'));
+      });
+    };
+    ASSERT_TRUE(cluster.submit(
+        graph,
+        {.clock = {.rate = 100}, .retain = has_feed ? 100 : kForever, .machines = machines, .sources = graph.sources}));
     world.run_for(2s);
   }
   void part() {
@@ -41,21 +54,34 @@ struct Groups : testing::TestWithParam<std::tuple<std::string, int>> {
       }
     }
   }
+  void expect_a_way_round() {
+    part();
+    world.run_for(40s);
+    const Generation generation = cluster.plan().generation;
+    world.run_for(10s);
+    const Status status = cluster.status().value();
+    EXPECT_GT(status.progress() + 100, status.scheduled) << to_text(status);
+    EXPECT_GT(status.checkpoint + 1000, status.scheduled);
+    EXPECT_EQ(cluster.plan().generation, generation);
+
+    world.fabric().heal_all();
+    world.run_for(6s);
+    EXPECT_TRUE(std::ranges::all_of(cluster.plan().machines, &Machine::up));
+  }
 };
 
 TEST_P(Groups, ThatLoseEachOtherAreRoutedRound) {
-  part();
-  world.run_for(40s);
-  const Generation generation = cluster.plan().generation;
-  world.run_for(10s);
-  const Status status = cluster.status().value();
-  EXPECT_GT(status.progress() + 100, status.scheduled);
-  EXPECT_GT(status.checkpoint + 1000, status.scheduled);
-  EXPECT_EQ(cluster.plan().generation, generation);
+  begin(false);
+  expect_a_way_round();
+}
 
-  world.fabric().heal_all();
-  world.run_for(6s);
-  EXPECT_TRUE(std::ranges::all_of(cluster.plan().machines, &Machine::up));
+// Neither group has enough of the input, nor of the checkpoint that stands in for what was trimmed. Bug: 1405
+TEST_P(Groups, ThatShareInputAndCheckpointsAreRoutedRound) {
+  begin(true);
+  world.run_for(5s);
+  expect_a_way_round();
+  world.run_for(60s);
+  EXPECT_THAT(cluster.status().value().problems, testing::Each(testing::Not(testing::HasSubstr("cut off"))));
 }
 
 INSTANTIATE_TEST_SUITE_P(Failover, Groups,

@@ -8,7 +8,6 @@ etcd, and the eleventh, which coordinates. So either side and the eleventh are s
 Right: within a minute the output goes on. Seen: it stands for as long as the partition lasts. With
 --control only one pair is cut."""
 # Bug: 1405
-# Open: by timing
 import os
 import shutil
 import subprocess
