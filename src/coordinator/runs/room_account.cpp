@@ -61,8 +61,10 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
     const Round first_in_a_file = log.trimmed - Rounds{log.tail.first, log.trimmed}.count() % in_a_file;
     const double file_bytes = each * static_cast<double>(in_a_file);
     const double to_come = each * rounds_between(end, plan.options.rounds);
-    const double soon = std::min(to_come, rate > 0 ? each * rate * kTrimLagS : file_bytes);
-    const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : file_bytes;
+    // With no rate, the logs share two files between them, and each may write as much again as it has.
+    const double share = std::min(file_bytes, kMarginBytes / static_cast<double>(plan.logs.size()));
+    const double soon = std::min(to_come, rate > 0 ? each * rate * kTrimLagS : share);
+    const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : std::max(share, each * rounds_between(0, end));
     for (const Holder& member : log.tail.ensemble.holders()) {
       const double kept =
           !trims ? to_come
@@ -166,7 +168,7 @@ std::vector<RoomToLeave> RoomAccount::left_by_the_rest() const {
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
     const double by_logs = left_by_outputs(id);
     rooms.push_back({.by_repairs = whole(all_[id].wanted_bytes),
-                     .by_last_copies = whole(all_[id].needed_bytes),
+                     .by_last_copies = whole(std::min(all_[id].needed_bytes, all_[id].vital_bytes + kMarginBytes)),
                      .by_checkpoints = whole(left_for_others(id)),
                      .by_records = whole(by_logs > 0 ? by_logs + kFileBytes : all_[id].needed_bytes)});
   }

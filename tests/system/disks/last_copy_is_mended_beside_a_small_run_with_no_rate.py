@@ -5,7 +5,6 @@ or after 15 s. No input may be lost. With --control the small run has a rate.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1601
-# Open: always
 import os
 import shutil
 import subprocess
