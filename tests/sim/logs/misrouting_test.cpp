@@ -60,7 +60,10 @@ TEST_F(Misrouting, AnAgentAnswersOnlyWhatIsMeantForIt) {
     EXPECT_EQ(answers(head.address, Lane::log, Append{.run = run, .first = 1000, .to = to}), error == 0);
     EXPECT_EQ(answers(head.address, Lane::log, Fetch{.run = run, .to = to}), error == 0);
     EXPECT_EQ(answers(head.address, Lane::checkpoint, WantSnapshots{.run = run, .to = to}), error == 0);
-    const Request stop{.verb = Verb::stop, .run = run, .to = coordinator.incarnation + error, .ticket = {{}, 100}};
+    const Request stop{.verb = Verb::stop,
+                       .run = run,
+                       .to = coordinator.incarnation + error,
+                       .ticket = {cluster.map().history.now(), 1}};
     EXPECT_EQ(answers(coordinator.address, Lane::control, stop), error == 0);
     EXPECT_EQ(cluster.plan().ended(), error == 0);
   }
