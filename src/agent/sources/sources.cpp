@@ -26,6 +26,7 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
 }  // namespace
 
 void Sources::follow(const Graph& graph) {
+  sampling_rate_ = graph.rate;
   std::vector<Job> wanted;
   for (LogId feed = 0; is_logging(plan_.state) && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
     const Source* source =
@@ -180,6 +181,7 @@ void Sources::start(const Job& job, State& state) {
   state.has_supplied = false;
   state.frozen_looks = 0;
   state.reached.reset();
+  state.pace = {};
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
@@ -202,6 +204,7 @@ void Sources::watch(const Job& job, State& state) {
   if (age > kLongestPause) state.pause = 0s;
   if (const auto round = state.process->is_at()) state.reached = round;
   if (state.pump && state.pump->has_taken_any()) state.reached = state.pump->next();
+  if (state.reached) state.pace.note(*state.reached, access_.loop.now());
   const bool works = is_head(feed) ? head != nullptr && head->committed() > state.first : age > kWarmUp;
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
@@ -313,7 +316,8 @@ std::vector<SourceReport> Sources::report() const {
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = state.process->is_at() || (state.pump && state.pump->is_catching_up());
-      report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at);
+      report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at) &&
+                              !state.pace.stays_behind(report.committed, sampling_rate_);
       if (report.warmth != Warmth::unable) report.held = state.process->held();
       if (is_head(feed)) report.note = state.process->note();
       report.follows_a_receiver = state.follows_a_receiver && now - state.started_at < kWarmUp;

@@ -5,6 +5,7 @@
 // fences all before it, and begins at the round that the head has got to.
 #pragma once
 
+#include "agent/sources/source_pace.hpp"
 #include "agent/sources/source_pump.hpp"
 #include "cluster/report.hpp"
 #include "log/service.hpp"
@@ -42,6 +43,7 @@ class Sources {
     std::optional<std::int64_t> reached;   // The last that is known of how far it has got.
     std::optional<std::int64_t> ended_at;  // Of the last one that got anywhere.
     bool always_ends_there = false;
+    SourcePace pace;
     Time started_at{};
     Time heard_at{};         // When it last did not say that it lacks packets.
     Time warm_at = -kNever;  // When it last said that it has them.
@@ -95,6 +97,7 @@ class Sources {
   ScheduleAge schedule_age_;
   Jobs jobs_;
   std::uint64_t submission_ = 0;
+  double sampling_rate_ = 0;      // In rounds. The run may have another.
   std::optional<Ticker> ticker_;  // While there are jobs.
 };
 

@@ -1,0 +1,34 @@
+#include "agent/sources/source_pace.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kLongestLookBack = 30s;
+constexpr double kTolerance = 0.1;
+constexpr double kAwaitedSeconds = 60;  // A recording may be played in real time, and begin this early.
+
+}  // namespace
+
+// The first half of its life is left out, since it begins with a burst of what had gathered in its pipe.
+void SourcePace::note(std::int64_t round, Time now) {
+  if (!recent_.empty() && recent_.back().round == round) return;
+  recent_.push_back({round, now});
+  first_ = first_.value_or(recent_.back());
+  const Time since = now - std::min<Duration>((now - first_->time) / 2, kLongestLookBack);
+  while (recent_.size() > 2 && recent_[1].time <= since) recent_.pop_front();
+}
+
+bool SourcePace::stays_behind(Round log_end, double rate) const {
+  if (rate == 0 || recent_.size() < 2) return false;
+  const auto seconds = [&](std::int64_t rounds) { return static_cast<double>(rounds) / rate; };
+  const Mark& latest = recent_.back();
+  if (seconds(std::min(-first_->round, static_cast<std::int64_t>(log_end) - latest.round)) <= kAwaitedSeconds)
+    return false;
+  const double pace = seconds(latest.round - recent_.front().round) / to_seconds(latest.time - recent_.front().time);
+  return std::abs(pace - 1) < kTolerance || std::abs(pace) < kTolerance;  // Its clock may also be stuck at one second.
+}
+
+}  // namespace tidelock

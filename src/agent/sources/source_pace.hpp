@@ -1,0 +1,30 @@
+// Judges whether a source that began before round 0 will ever come to the end of its log.
+//
+// A recording that begins early is worth waiting for, however fast it is read. A live stream whose date is too early
+// also gets further all the time, but it keeps pace with the clock, as the other feeds do, and so never gains on them.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/types.hpp"
+
+namespace tidelock {
+
+class SourcePace {
+ public:
+  void note(std::int64_t round, Time now);
+  // `rate` is the rounds that are sampled each second, or 0 if that is not known.
+  bool stays_behind(Round log_end, double rate) const;
+
+ private:
+  struct Mark {
+    std::int64_t round = 0;
+    Time time{};
+  };
+
+  std::optional<Mark> first_;
+  std::deque<Mark> recent_;
+};
+
+}  // namespace tidelock

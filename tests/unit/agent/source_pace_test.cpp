@@ -1,0 +1,39 @@
+#include "agent/sources/source_pace.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidelock {
+namespace {
+
+constexpr double kRate = 500;
+
+// After ten seconds, of which the first also brought two that had gathered in its pipe.
+bool stays_behind(double first_s, double pace, double logged_s = 0) {
+  SourcePace source;
+  for (int tick = 0; tick <= 50; ++tick) {
+    const double at_s = first_s + (tick > 0 ? 2 : 0) + pace * tick / 5;
+    source.note(static_cast<std::int64_t>(at_s * kRate), tick * 200ms);
+  }
+  return source.stays_behind(static_cast<Round>(logged_s * kRate), kRate);
+}
+
+TEST(SourcePace, ALiveStreamWhoseDateIsTooEarlyStaysBehindEvenOnceItHasPassedRound0) {
+  EXPECT_TRUE(stays_behind(-86400, 1));
+  EXPECT_TRUE(stays_behind(-100, 1));
+  EXPECT_TRUE(stays_behind(-86400, 0.01));
+  SourcePace source;
+  for (std::int64_t second = 0; second < 4000; ++second) source.note(second - 3600, second * 1s);
+  EXPECT_TRUE(source.stays_behind(4000, 1));
+}
+
+TEST(SourcePace, ARecordingIsWaitedForWhetherItIsReadFastOrSlowly) {
+  for (const double pace : {0.5, 1.2, 100.0}) EXPECT_FALSE(stays_behind(-3600, pace)) << pace;
+}
+
+TEST(SourcePace, SoIsOneThatIsPlayedInRealTimeFromNearTheStart) {
+  EXPECT_FALSE(stays_behind(-50, 1));
+  EXPECT_FALSE(stays_behind(-50, 1, 3600));
+}
+
+}  // namespace
+}  // namespace tidelock
