@@ -8,7 +8,7 @@
 
 **Fix.** The first pass over a capture, and the receiver of a pipe, refuse a rate that does not fit with exit code 2. A capture whose stream is fully declared now has its first seconds looked at too.
 
-**What remains.** A declared pipe has no first pass, so two seconds of it are logged before the refusal.
+A declared pipe has no first pass, so [its packets wait](1550-short-pipe-of-half-the-rate-succeeds.md).
 
 **Test.** `radio/tests/system/captures/capture_of_half_the_rate_is_refused.py`
 

@@ -2,10 +2,10 @@
 
 **Cause.** One that was just 65 ahead was released as it was about to be dropped. At the end, only one over 64 ahead was dropped.
 
-**Fix.** It is dropped one frame sooner. At the end, so is any after a gap that more than four earlier frames have followed.
+**Fix.** It is dropped one frame sooner. At the end, so is any after a gap that more than four earlier frames have followed, or whose neighbours in the input leave room for just it.
 
-**Test.** `radio/tests/system/vdif/stray_65_ahead_or_near_the_end_is_left_out.py`.
+**Test.** `radio/tests/system/vdif/stray_65_ahead_or_near_the_end_is_left_out.py`, and `Vdif.ADamagedStampNearTheEndIsLeftOutIfAnyFrameFollowsIt`.
 
-**Cost.** A damaged stamp on one of the last five frames may still pass for a gap.
+**Cost.** A damaged stamp on the very last frame [still passes for a gap](../observatory/what-a-receiver-cannot-know.md).
 
 **Found by** an independent tester, who attacked the fix of 507.

@@ -7,6 +7,6 @@ To enforce the address was tried, and undone, since it lost whole antennas ([831
 
 **Fix.** Now [a stream is declared](../observatory/declared-streams.md), so the user says which of the two it is. A capture of one stream is still taken as it is given.
 
-**Test.** `radio/tests/system/packets/unheard_sender_does_not_pass_for_the_antenna.py`.
+**Test.** `radio/tests/system/packets/unheard_sender_does_not_pass_for_the_antenna.py`. `radio/tests/system/packets/what_a_receiver_cannot_know.py` shows what is left.
 
 **Found by** its author, while fixing 801.

@@ -1,15 +1,34 @@
 # What a receiver cannot know
 
-The documents state several losses of live samples as limits. Three of them come in pairs of nights that give a receiver the same packets at the same times, and need opposite answers. No rule can be right about both.
+The documents state several losses and wrong answers as limits. `radio/tests/system/packets/what_a_receiver_cannot_know.py` shows each on the real program, at 50 packets a second.
 
-| limit | one night | the other | what decides |
-|---|---|---|---|
-| A false jump that outlasts its trial is logged where its stamps say. | The stamps were wrong, and have been put right. | They have gone wrong, and will come back after more than `--hold`. | Nothing, before the hold is full. `Packets.AJumpThatLastsIsBelievedAndNoneOfItIsLost` is both nights. |
-| A jump ahead of the host's UTC is never taken. | The digitiser's clock has been put right, and the host's is slow. | The digitiser's has gone wrong ([260](../bugs/260-stamps-that-jump-ahead.md)). | A right clock on the host. Flags are preferred to samples at the wrong time. `Packets.StampsThatHaveJumpedAheadOfUtcAreNotBelievedHoweverLongTheyLast` is both. |
-| A sender that fits the declaration is taken while the antenna is silent, and costs its samples while both send. | A stranger has the antenna's station. | The antenna has a new address, and the stranger came first. | `--sender`; see [declared streams](declared-streams.md). |
+## The same packets, and opposite answers
 
-Two more are not questions of knowledge.
+Each of these inputs is, byte for byte and at the same times, that of two different nights. Whatever a receiver logs for it is wrong on one of them, and a log takes nothing back.
 
-**A receiver with no standby takes what it holds along when it dies.** A unicast packet reaches one host, and is never sent again. Until the log has it there is no other copy.
+| case | what is sent | what is logged | right if | wrong if |
+|---|---|---|---|---|
+| `false_jump` | Second 0, then 50 to 52, then 4, with `--hold 4`. | 0, flags, 50 to 52. Second 4 is lost. | The clock was put right, and then slipped. | The jump was false. |
+| `ahead_of_utc` | Second 0, which agrees with the host's clock, then 50 to 55, then 7. | 0, flags, 7. Six seconds are lost. | The digitiser's clock [went wrong](../bugs/260-stamps-that-jump-ahead.md). | It was put right, and the host's is slow. |
+| `stranger` | Second 0 from one host, and 1 from another, with one station. | Both. | The antenna has [a new address](../bugs/838-new-address-is-refused.md). | The second host is a stranger. |
+| `rival` | Seconds 0 to 3 from one host, and other samples for 1 from another. | 0, flags, 2 and 3. | The first host is the stranger: to keep to it would log the wrong antenna beside the right one. | It is the antenna, which loses a second. |
+| `last_frame` | A recording whose last frame lies 25 after the one before. | 25 rounds of flags, and that frame. | 25 frames were lost. | Its stamp is damaged. |
 
-**A dead receiver passes for a silent antenna.** Its samples are gone by then, so the flags lose nothing more. One that is cut off still holds the first `--hold` seconds, and those are lost to the flags if it stays so for longer than `--flag-silent`. To save them the graph would have to wait for ever, which `--flag-silent 0` does.
+Waiting settles a doubt only if later packets can differ, as they do after [a step back](../bugs/1477-step-back-costs-later-packets.md) or at [a wrong rate](../bugs/1550-short-pipe-of-half-the-rate-succeeds.md).
+A jump gets such a trial, but a false one can outlast any that fits in memory. A larger `--hold` does not lengthen it beyond 5 s, since the whole graph waits meanwhile.
+In a capture, a jump from which the stream comes back is also what files in the wrong order look like, and gives exit code 1.
+
+The others need a word from outside. `--sender` settles `stranger` and `rival`, also for a second capture, and a right clock on the host settles `ahead_of_utc`.
+Where one answer is flags and the other may be samples that are wrong, a receiver that has seen a contradiction gives flags.
+
+## Samples that nobody can reach
+
+**`death`.** A receiver with no standby is killed with second 1 unread, and the next flags it. A unicast packet reaches one host, and is never sent again, so there was no other copy.
+A standby by default would not help: it would hear nothing. The same holds for a second failure before the next standby listens. A group that is hidden in a shell variable needs `standby = true`, since nobody has promised that such a command can run twice.
+
+**`cut_off`.** A receiver is stopped with second 0 unread, for longer than `--flag-silent`. That second is flagged. To the cluster it is the same as a dead one, for which the graph must not wait for ever,
+and every other antenna would lose samples once the disks were full. `--flag-silent 0` makes the other choice.
+
+## What could be fixed after all
+
+A late antenna [no longer adds flags of its own](../bugs/735-late-antenna-never-returns.md), and a damaged stamp near a recording's end [is left out](../bugs/610-vdif-stray-65-ahead.md) if any frame follows it.

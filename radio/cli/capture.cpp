@@ -169,10 +169,10 @@ bool Capture::close_pipe() {
 
 bool Capture::is_ready() { return !ahead_ || ahead_->is_ready(); }
 
-std::optional<radio::Datagram> Capture::next(radio::Tally& tally) {
+std::optional<radio::Datagram> Capture::next(radio::Tally& tally, const radio::OnCut& on_cut) {
   const auto record = ahead_ ? ahead_->next() : read_record(file_.get(), path_);
   has_ended_ = !record;
-  auto datagram = record ? radio::datagram_in(layer_, record->bytes, tally) : std::nullopt;
+  auto datagram = record ? radio::datagram_in(layer_, record->bytes, tally, on_cut) : std::nullopt;
   if (datagram) datagram->arrival = record->captured;
   return datagram;
 }

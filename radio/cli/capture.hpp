@@ -36,7 +36,7 @@ class Capture {
   // Whether next() can answer without waiting for a pipe.
   bool is_ready();
   // Good until the next call. Nothing for a packet that is no datagram, or at the end.
-  std::optional<radio::Datagram> next(radio::Tally& tally);
+  std::optional<radio::Datagram> next(radio::Tally& tally, const radio::OnCut& on_cut = {});
   bool has_ended() const { return has_ended_; }
 
  private:

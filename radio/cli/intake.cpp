@@ -12,7 +12,6 @@ namespace {
 
 constexpr int kMostCapturedInATurn = 4096;
 constexpr Duration kListingTime = 2s;  // For which streams are looked for, once it is clear that none will be taken.
-constexpr double kSecondsThatShowTheRate = 3;
 constexpr Duration kLookBeyondTheEnd = 2s;
 constexpr double kLeastSafeBufferSeconds = 0.1;
 constexpr Duration kIdlePeriod = 10ms;
@@ -46,12 +45,15 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
     loop.on_signal(signal, [this] {
       if (std::exchange(interrupted_, true)) throw Failure("interrupted twice; what was held is lost");
       if (capture_ && capture_->close_pipe()) return;  // What has been read of that is nowhere else.
+      if (!capture_) receiver_->quarantine().finish();
       end();  // A gap that is still open is not flagged, since another receiver may have its samples.
     });
   }
   if (lacks_declaration_ || (file_ && file_->can_be_read_twice())) {
     survey_.emplace(Survey{receiver.selector().copy(), loop.now()});
   }
+  // A live receiver that takes over from another has no time to lose.
+  if (!survey_ && (capture_ || receiver.backlog().end() == 0)) receiver.quarantine().doubt_the_rate();
   if (!capture_ && !survey_) return listen();
   ticker_.emplace(loop, 1ms, [this] { survey_ ? survey() : read_capture(); });
 }
@@ -72,7 +74,7 @@ void Intake::survey() {
     is_over = true;  // The receiver comes to the same place, and has taken what is before it by then.
   }
   is_over |= survey_->selector.declaration().is_complete() &&
-             static_cast<double>(survey_->bytes) > kSecondsThatShowTheRate * receiver_->bytes_per_s();
+             static_cast<double>(survey_->bytes) > radio::kSecondsThatShowTheRate * receiver_->bytes_per_s();
   const bool will_refuse = lacks_declaration_ || survey_->selector.has_heard_several();
   if (!is_over && !(will_refuse && loop_->now() - survey_->began > kListingTime)) return;
   if (lacks_declaration_) {
@@ -114,7 +116,7 @@ void Intake::read_socket() {
   int packets = 0;
   const bool is_emptied =
       listeners_->read(*loop_, before, [&](const radio::Datagram& datagram) { ++packets, receiver_->take(datagram); });
-  if (is_emptied) receiver_->sequencer().advance(before);
+  if (is_emptied) receiver_->quarantine().advance(before), receiver_->sequencer().advance(before);
   if (receiver_->sequencer().done()) return end();
   // Even a watch that asks for no events would cost the kernel something for each packet.
   const bool gathers = packets > 0 && is_emptied && gathering_ >= kLongestGathering / 32;
@@ -136,18 +138,22 @@ bool Intake::wants_more_of_capture() {
 // A file can wait, so it is read no faster than the backlog empties.
 void Intake::read_capture() {
   radio::Backlog& backlog = receiver_->backlog();
+  const radio::OnCut on_cut = std::bind_front(&radio::Omissions::note_cut, &receiver_->omissions());
   try {
     for (int packets = 0; wants_more_of_capture(); ++packets) {
       if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || is_busy_()) return;
-      if (packets == kMostCapturedInATurn || !capture_->is_ready()) return;
-      if (const auto datagram = capture_->next(receiver_->tally())) receiver_->take(*datagram);
+      if (packets == kMostCapturedInATurn) return;
+      if (!capture_->is_ready()) return receiver_->quarantine().advance(loop_->now());
+      if (const auto datagram = capture_->next(receiver_->tally(), on_cut)) receiver_->take(*datagram);
       if (capture_->has_ended()) break;
     }
   } catch (const BadInput& error) {
     if (!done_at_) damage_ = error.what();
   }
   try {
-    receiver_->sequencer().finish();
+    receiver_->quarantine().finish();
+    receiver_->sequencer().finish(flags_.vdif.options.until || !damage_.empty() || interrupted_ ? 0 : open_below_);
+    if (!done_at_) radio::insist_on_one_stream(receiver_->selector(), true);
   } catch (const BadInput& error) {
     if (damage_.empty()) damage_ = error.what();
   }

@@ -107,11 +107,21 @@ void vouch_for(const std::string& capture, radio::Receiver& receiver, const radi
                     capture, late.count(), late.runs().front().first));
   }
   const radio::Backlog& backlog = receiver.backlog();
-  if (backlog.end() % backlog.round_bytes() == 0 || backlog.bytes() == 0 || backlog.ready() >= run_end) return;
+  if (const auto first = receiver.omissions().first();
+      first && *first < receiver.sequence().end && *first / backlog.round_bytes() < run_end) {
+    throw Failure(
+        fmt::format("{} has packets of the stream that cannot be read, the first near round {}; they are in fragments, "
+                    "cut short, or of another format",
+                    capture, *first / backlog.round_bytes()));
+  }
+  const radio::Position end =
+      receiver.sequencer().unfinished_end() + (receiver.selector().format().has_begun_more() ? 1 : 0);
+  const bool is_whole = end == backlog.end() && (end % backlog.round_bytes() == 0 || backlog.bytes() == 0);
+  if (is_whole || receiver.sequencer().done() || backlog.ready() >= run_end) return;
   throw Failure(
       fmt::format("{} ends within round {}, which is not logged since the next file may have the rest; give "
                   "the files as one capture, or, if this is the last, give it again with --until {}",
-                  capture, backlog.ready(), backlog.ready() + 1));
+                  capture, backlog.ready(), radio::divide_up(end, backlog.round_bytes())));
 }
 
 int receive(const Options& options) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <utility>
+
 #include "linux/os/thread.hpp"
 
 namespace tidelock::cli {
@@ -16,13 +18,13 @@ void convert_standard_input(const radio::VdifOptions& options, int output) {
   auto ticked_at = std::chrono::steady_clock::now();
   for (int ticks_since_done = 0; converter.wants_more() && (is_file || ticks_since_done < kTicksBeyondTheEnd);) {
     if (const auto now = std::chrono::steady_clock::now(); now - ticked_at >= kPauseMs * 1ms) {
-      ticked_at = now;
-      converter.tick();
+      // A longer time was spent waiting for the log, and not for the input.
+      converter.tick(std::min<Duration>(now - std::exchange(ticked_at, now), 2 * kPauseMs * 1ms));
       ticks_since_done += converter.done() ? 1 : 0;
     }
     if (pollfd input = {STDIN_FILENO, POLLIN}; poll(&input, 1, kPauseMs) == 0) {
       converter.pause();
-      if (converter.done()) continue;
+      continue;
     }
     const ssize_t got = ::read(STDIN_FILENO, chunk.data(), chunk.size());
     if (got == 0) break;

@@ -40,6 +40,7 @@ class Backlog {
 
   // What it has now, up to so much, does not count against its limit. The room is taken back as that is logged.
   void make_room(std::size_t bytes) { extra_bytes_ = std::min(bytes, bytes_); }
+  void add_room(std::size_t bytes) { extra_bytes_ += bytes; }  // The same, for what it is about to be given.
   void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.

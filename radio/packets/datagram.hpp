@@ -8,6 +8,7 @@
 #include "core/types.hpp"
 #include "radio/packets/address.hpp"
 #include "radio/vdif/position.hpp"
+#include "radio/vdif/vdif_rate_check.hpp"
 
 namespace tidelock::radio {
 
@@ -34,6 +35,7 @@ struct Samples {
   Origin origin;
   std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
   Position wrap = 0;              // If the stamps wrap, it may lie any number of these further on.
+  RateDoubt rate_doubt = RateDoubt::none;
 
   Position end() const { return position + size; }
 };
@@ -70,6 +72,8 @@ class Depacketiser {
   virtual std::string advice() const { return {}; }
   // How the packets so far contradict the sample rate, if they do.
   virtual std::string misfit(bool /*has_ended*/) const { return {}; }
+  virtual std::string misfit_of(const Origin& /*stream*/) const { return {}; }  // If it were to end here.
+  virtual bool has_begun_more() const { return false; }  // It has part of something later than all that it gave.
   void keep_to(std::optional<std::uint64_t> station) { station_ = station; }
 
  protected:

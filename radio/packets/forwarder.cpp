@@ -17,8 +17,7 @@ constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
 constexpr Duration kFlagsLookedAt = 2s;
-constexpr int kLooksAtFlags = 8;      // In a row, since a digitiser sends flags too.
-constexpr Round kRoundsForASign = 4;  // So that the stream gains on the log, however long a round is.
+constexpr int kLooksAtFlags = 8;  // In a row, since a digitiser sends flags too.
 
 }  // namespace
 
@@ -36,6 +35,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_a
       is_attended_(is_attended),
       sequence_(receiver.sequence()),
       sequencer_(receiver.sequencer()),
+      quarantine_(receiver.quarantine()),
       backlog_(receiver.backlog()),
       acked_(backlog_.ready()),
       heard_end_(backlog_.end()),
@@ -158,7 +158,8 @@ std::optional<Round> Forwarder::round_to_claim() {
   const std::optional<Round> round = first_held_back();
   const Time now = view_.loop().now();
   if (std::exchange(held_back_, round) != round || round < backlog_.ready()) unfinished_since_ = now;
-  return now - unfinished_since_ < sequence_.patience + kHandOverTime ? round : std::nullopt;
+  if (awaited_round_ >= acked_ && now - heard_at_ < kMostSilence) return awaited_round_;
+  return round && now - unfinished_since_ < sequence_.patience + kHandOverTime ? round : quarantine_.first_round();
 }
 
 void Forwarder::send() {
@@ -214,12 +215,11 @@ void Forwarder::catch_up() {
 }
 
 bool Forwarder::is_behind_log() const {
-  return is_attended_ && acked_ > backlog_.ready() && view_.loop().now() - heard_at_ < kLeastSilence &&
-         backlog_.ready() >= showed_life_at_ + kRoundsForASign;
+  return is_attended_ && acked_ > backlog_.ready() && view_.loop().now() - heard_at_ < kLeastSilence;
 }
 
-// If its packets come later than the others', the attendant's flags would stay ahead of them for good. The attendant
-// stops when anybody else adds to the log, so this adds one more round of flags. Flags that it has too, or would have,
+// If its packets come later than the others', the attendant's flags would stay ahead of them for good. So this
+// claims the log's next round, for as long as they keep coming. Flags that it has too, or would have,
 // may be a faster receiver's. Those that stand where it has had samples are not.
 void Forwarder::show_life(Round log_end) {
   const std::optional<Round> sound = backlog_.last_sound_round();
@@ -229,18 +229,15 @@ void Forwarder::show_life(Round log_end) {
   reader_.read({*sound, *sound + 1}, [this, sound = *sound, log_end](const Frames& frames) {
     const bool is_kept = frames.end() == sound + 1;
     if (is_kept && !is_flagged(frames.at(sound))) return void(flags_seen_ = 0);
-    add_to_flags(log_end);
+    claim_after_flags(log_end);
   });
 }
 
-void Forwarder::add_to_flags(Round log_end) {
+void Forwarder::claim_after_flags(Round log_end) {
   reader_.read({log_end - 1, log_end}, [this, log_end](const Frames& last) {
     if (last.end() != log_end) return;
     flags_seen_ = is_flagged(last.at(log_end - 1)) ? flags_seen_ + 1 : 0;
-    if (flags_seen_ < kLooksAtFlags || lacks_end_ || client_->stands_by()) return;
-    if (client_->end() != log_end || client_->room() == 0 || backlog_.ready() >= log_end) return;
-    client_->flag(RoundSet().missing({log_end, log_end + 1}));
-    client_->push(Buffer(std::string(backlog_.round_bytes(), static_cast<char>(kFlagByte))));
+    if (flags_seen_ >= kLooksAtFlags) awaited_round_ = log_end;
   });
 }
 

@@ -65,7 +65,7 @@ class Forwarder {
   void catch_up();
   bool is_behind_log() const;
   void show_life(Round log_end);
-  void add_to_flags(Round log_end);
+  void claim_after_flags(Round log_end);
   void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
   void concede_if_only_flags(Rounds outage, Rounds logged, Round step);
   Round rounds_in(Duration time) const;
@@ -77,6 +77,7 @@ class Forwarder {
   bool is_attended_;  // An attendant flags this antenna while it is silent.
   SequencerOptions sequence_;
   const Sequencer& sequencer_;
+  const Quarantine& quarantine_;
   Backlog& backlog_;
   Round acked_;
   Position heard_end_;
@@ -107,7 +108,8 @@ class Forwarder {
   Round found_ = 0;
   int flags_seen_ = 0;
   Round showed_life_at_ = 0;
-  Round conceded_ = 0;  // No other writer has samples for the outages below this.
+  std::optional<Round> awaited_round_;  // Where flags are to stop, until a stream that is late has got there.
+  Round conceded_ = 0;                  // No other writer has samples for the outages below this.
   std::uint64_t conflicts_ = 0;
   std::string notice_;
   Ticker ticker_;

@@ -1,6 +1,8 @@
 // The UDP datagram in a captured packet.
 #pragma once
 
+#include <functional>
+
 #include "radio/packets/datagram.hpp"
 
 namespace tidelock::radio {
@@ -8,7 +10,10 @@ namespace tidelock::radio {
 // What comes before IP. The "cooked" ones are what Linux gives a capture of all interfaces.
 enum class LinkLayer { ethernet, cooked, cooked_2, none };
 
+// Is told where a datagram went of which a packet has only the start. Its port is 0 if even that is cut off.
+using OnCut = std::function<void(const Datagram&)>;
+
 // Nothing for other protocols, or for a datagram that is not whole, which is counted.
-std::optional<Datagram> datagram_in(LinkLayer layer, ByteView packet, Tally& tally);
+std::optional<Datagram> datagram_in(LinkLayer layer, ByteView packet, Tally& tally, const OnCut& on_cut = {});
 
 }  // namespace tidelock::radio

@@ -115,6 +115,7 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   // Stamps have 48 bits, and wrap, so it is the nearest to the stream that has this stamp.
   const Position sample = near_ + (static_cast<Position>((*stamp - *options_.first_sample - near_) << 16) >> 16);
   if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
+  assembler_.note_wanted();
   Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
   const Position sample_bytes = options_.wide ? 2 : 1;
   const auto size = static_cast<Position>(values.size());

@@ -19,6 +19,7 @@ class MeerkatDepacketiser final : public Depacketiser {
   std::unique_ptr<Depacketiser> copy() const override { return std::make_unique<MeerkatDepacketiser>(options_); }
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
   void note_position(Position position) override { near_ = position / (options_.wide ? 2 : 1); }
+  bool has_begun_more() const override { return assembler_.has_begun_more(); }
 
  private:
   Buffer narrow(ByteView packed, Tally& tally) const;

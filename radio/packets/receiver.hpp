@@ -2,8 +2,8 @@
 // clock.
 #pragma once
 
-#include "radio/packets/selector.hpp"
-#include "radio/packets/sequencer.hpp"
+#include "radio/packets/omissions.hpp"
+#include "radio/packets/quarantine.hpp"
 
 namespace tidelock::radio {
 
@@ -35,22 +35,28 @@ class Receiver {
         selector_(options.stream, std::move(format)),
         backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX,
                  static_cast<Position>(options.sequence.bytes_per_s * to_seconds(kOutage))),
-        sequencer_(options.sequence, options.live, backlog_, tally_) {}
+        sequencer_(options.sequence, options.live, backlog_, tally_),
+        quarantine_(options.live, selector_, sequencer_, backlog_, tally_) {}
   Receiver(const Receiver&) = delete;
 
   // Throws BadInput if a capture cannot be followed any further.
   void take(const Datagram& datagram) {
-    selector_.note_position(backlog_.end());
+    selector_.note_position(quarantine_.reached());
+    const std::uint64_t malformed = tally_.malformed;
     std::optional<Samples> samples = selector_.take(datagram, tally_);
-    if (const auto position = selector_.disputed()) sequencer_.withdraw(*position);
+    if (!options_.live && samples) omissions_.note_read(*samples);
+    if (!options_.live && tally_.malformed > malformed) omissions_.note_malformed(datagram);
+    if (!samples) quarantine_.add({}, datagram.arrival);
     if (!options_.live) insist_on_one_stream(selector_);
     if (!samples) return;
     // Only `unpack` listens with none declared, since it logs nothing.
     if (options_.live && !selector_.declaration().names_a_digitiser()) selector_.narrow_to(samples->origin);
-    sequencer_.add(std::move(*samples), datagram.arrival);
+    quarantine_.add(std::move(samples), datagram.arrival);
   }
 
   const Selector& selector() const { return selector_; }
+  Omissions& omissions() { return omissions_; }
+  Quarantine& quarantine() { return quarantine_; }
   Sequencer& sequencer() { return sequencer_; }
   Backlog& backlog() { return backlog_; }
   Tally& tally() { return tally_; }
@@ -62,8 +68,10 @@ class Receiver {
   ReceiverOptions options_;
   Selector selector_;
   Tally tally_;
+  Omissions omissions_;
   Backlog backlog_;
   Sequencer sequencer_;
+  Quarantine quarantine_;
 };
 
 }  // namespace tidelock::radio

@@ -31,6 +31,8 @@ class Selector {
   std::optional<Samples> take(const Datagram& datagram, Tally& tally);
   // Where that datagram contradicted an earlier one, if it did.
   std::optional<Position> disputed() const { return disputed_; }
+  // They have done so lately, so samples that it gives now may yet meet their rivals.
+  bool has_two_streams() const { return rivalry_.has_two_streams(); }
   void narrow_to(const Origin& digitiser);
 
   const Declaration& declaration() const { return declaration_; }

@@ -8,7 +8,6 @@
 namespace tidelock::radio {
 namespace {
 
-constexpr Position kReachPackets = 64;
 constexpr std::size_t kWitnesses = 4;
 constexpr double kDrift = 0.001;
 constexpr double kJitterSeconds = 0.25;  // Of arrivals, beyond the least delay that has been seen lately.
@@ -171,9 +170,16 @@ void Sequencer::advance(Time now) {
   if (has_jump_lasted(now)) believe_jump(), settle(now);
 }
 
-void Sequencer::finish() {
+void Sequencer::finish(Round open_below) {
+  open_below_ = open_below;
   const Time end = heard_at_ + options_.patience + from_seconds(2 * kJitterSeconds);
   for (settle(end); !jumped_.packets.empty() && !done(); settle(end)) believe_jump();
+  if (!waiting_.packets.empty() && awaits_next_file(waiting_.packets.begin()->second)) {
+    for (auto next = waiting_.packets.begin(); next != waiting_.packets.end();) {
+      if (static_cast<double>(next->first - unfinished_end()) > reach(next->second.samples)) break;
+      unfinished_end_ = waiting_.take(next++).samples.end();
+    }
+  }
   for (Queue* queue : {&waiting_, &spares_}) {
     while (!queue->packets.empty() && !done()) drop(*queue, queue->packets.begin());
   }
@@ -240,6 +246,14 @@ void Sequencer::settle(Time now) {
     drop(waiting_, std::prev(waiting_.packets.end()));
 }
 
+// Most lossy captures have a gap within the patience of their end. So it goes by how late this one's packets have been.
+bool Sequencer::awaits_next_file(const Waiting& first) const {
+  const Duration disorder = std::max(most_late_, from_seconds(seconds_of(kWitnesses * first.samples.size)));
+  return divide_up(newest_ + first.samples.size, backlog_.round_bytes()) < open_below_ && has_begun() &&
+         !is_far(first.samples) &&
+         heard_at_ - std::max(latest_, first.arrival) < std::min(options_.patience, 2 * disorder);
+}
+
 // False if it has to go on waiting.
 bool Sequencer::settle_first(Time now) {
   const auto first = waiting_.packets.begin();
@@ -253,6 +267,7 @@ bool Sequencer::settle_first(Time now) {
   if (samples.position > backlog_.end()) {
     const bool is_full = is_live_ && waiting_.bytes > options_.hold_bytes();
     if (now - std::max(latest_, arrival) < options_.patience && !is_full) return false;
+    if (awaits_next_file(first->second)) return false;
     if (has_jumped(samples, arrival)) {
       if (is_live_ && !is_within_max_gap(first->second)) return drop(waiting_, first, why_early(samples)), true;
       if (jumped_.packets.empty()) gone_on_bytes_ = 0;
@@ -264,12 +279,19 @@ bool Sequencer::settle_first(Time now) {
       return drop(waiting_, first), true;  // It stands in the way of those that may agree.
     }
   }
-  use_spares_up_to(samples);
+  use_spares_up_to(samples, arrival);
   release(waiting_.take(first));
   return true;
 }
 
-void Sequencer::use_spares_up_to(const Samples& next) {
+void Sequencer::use_spares_up_to(const Samples& next, Time arrival) {
+  // Those that lead up to it, in their times as in their stamps, came by its path.
+  Fix later{next.position, arrival};
+  for (auto spare = std::reverse_iterator(spares_.packets.lower_bound(next.position)); spare != spares_.packets.rend();
+       ++spare) {
+    if (std::abs(lead(spare->second.samples, spare->second.arrival, later)) < to_seconds(options_.patience))
+      faster_path_ = later = {spare->first, spare->second.arrival};
+  }
   for (auto [twin, end] = spares_.packets.equal_range(next.position); twin != end; ++twin) {
     if (!next.values.empty() && twin->second.samples.values == next.values)
       faster_path_ = {next.position, twin->second.arrival};
@@ -296,6 +318,7 @@ void Sequencer::release(const Waiting& packet) {
     missing_.add({static_cast<Round>(backlog_.end()), static_cast<Round>(backlog_.end() + gap)});
   if (gap <= 0 || !is_live_) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   if (last_arrival > arrival) faster_path_ = {samples.position, arrival};
+  if (latest_ > arrival) most_late_ = std::max(most_late_, latest_ - arrival);
   latest_ = std::max(latest_, last_arrival);
   captured_ = captured;
   // A few may merely have been late. More show that the stream has not jumped after all.

@@ -8,7 +8,8 @@
 //   - that much time has passed. If not, the stamps have jumped. They are then kept aside, and believed if they last.
 //
 // A packet that came long before those around it is a stray, or came by a faster path. Only a second copy can show
-// which. So it is kept as a spare, and fills a gap if its neighbours, which came as soon, have proved true.
+// which. So it is kept as a spare, and fills a gap if its neighbours, which came as soon, have proved true,
+// or have become the stream.
 //
 // A capture's own times may have been set, or be those of several interfaces in turn. So its clock is the stream's:
 // each packet takes as long as its samples did.
@@ -21,6 +22,7 @@
 namespace tidelock::radio {
 
 inline constexpr Duration kOutage = 500ms;  // No shorter than the wait that it costs, so that such waits cannot add up.
+inline constexpr Position kReachPackets = 64;  // That one may overtake.
 
 struct SequencerOptions {
   double bytes_per_s = 0;
@@ -47,8 +49,10 @@ class Sequencer {
   void withdraw(Position position);
   // No live packet that arrived before `now` is still to be added.
   void advance(Time now);
-  // The capture has ended.
-  void finish();
+  // The capture has ended. If that is below the round `open_below`, the next file may have packets that are only late.
+  void finish(Round open_below = 0);
+  // Of all that it has been given, with what is waiting for those.
+  Position unfinished_end() const { return std::max(unfinished_end_, backlog_.end()); }
   // How far the stream has got, even if that is before the first round that is wanted.
   Position reached() const { return has_begun() ? backlog_.end() : passed_; }
   // It has been given packets of rounds that the feed has, and has left out none of later rounds but for strays.
@@ -102,10 +106,11 @@ class Sequencer {
   bool came_by_faster_path(const Waiting& packet) const;
   bool is_stray(const Waiting& packet) const;
   void admit(Waiting packet);
+  bool awaits_next_file(const Waiting& first) const;
   void settle(Time now);
   bool settle_first(Time now);
   void release(const Waiting& packet);
-  void use_spares_up_to(const Samples& next);
+  void use_spares_up_to(const Samples& next, Time arrival);
   std::size_t trial_bytes() const;
   bool has_jump_lasted(Time now) const;
   void believe_jump();
@@ -119,6 +124,8 @@ class Sequencer {
   Tally& tally_;
   Position first_;
   Position passed_ = 0;
+  Round open_below_ = 0;
+  Position unfinished_end_ = 0;
   bool has_repeats_ = false;
   RoundSet missing_;  // Of a capture, by bytes.
   RoundSet early_;    // The same.
@@ -139,6 +146,7 @@ class Sequencer {
   Duration silence_{};            // The longest since `fix_`.
   Time latest_ = -kNever;         // Arrival, among the packets that were released.
   std::optional<Time> captured_;  // Of the last of those.
+  Duration most_late_{};          // The longest that any of them waited for an earlier one.
   Time swept_at_ = -kNever;
 };
 

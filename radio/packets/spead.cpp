@@ -59,8 +59,15 @@ const Heap* HeapAssembler::take(const Datagram& datagram, Tally& tally) {
   if (!counter || !size || !offset || *size > kMostHeapBytes || *offset + heap_.payload.size() > *size) {
     return tally.leave_out(&Tally::malformed, "it does not fit in its heap, or the heap is too large"), nullptr;
   }
+  latest_ = {datagram.sender, datagram.destination, *counter, *size};
   if (heap_.payload.size() == *size) return &heap_;
-  return join({datagram.sender, datagram.destination, *counter, *size}, *offset, datagram.arrival, tally);
+  return join(latest_, *offset, datagram.arrival, tally);
+}
+
+bool HeapAssembler::has_begun_more() const {
+  return wanted_ && std::ranges::any_of(partials_, [&](const auto& partial) {
+           return partial.first.sender == wanted_->sender && partial.first.counter > wanted_->counter;
+         });
 }
 
 std::size_t HeapAssembler::Partial::memory() const {

@@ -27,6 +27,9 @@ class HeapAssembler {
  public:
   // The heap that this packet completes, which is good until the next call.
   const Heap* take(const Datagram& datagram, Tally& tally);
+  void note_wanted() { wanted_ = latest_; }  // That heap is.
+  // It has part of a heap that the same sender began after the last that was wanted.
+  bool has_begun_more() const;
 
  private:
   struct Key {
@@ -52,6 +55,8 @@ class HeapAssembler {
   std::map<std::uint64_t, Key> by_serial_;
   std::uint64_t serial_ = 0;
   std::size_t memory_ = 0;
+  Key latest_;
+  std::optional<Key> wanted_;
   Heap heap_;
   Buffer joined_;
 };

@@ -52,24 +52,25 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   const VdifExtension extension(format, frame, options_.choice);
   header.invalid |= extension.marks_invalid();
   for (const std::string& misfit :
-       {decoder_.misfit(format), header.invalid ? "" : extension.misfit(options_.sample_rate),
-        header.misfit(options_.sample_rate)}) {
+       {decoder_.misfit(format), header.invalid ? "" : extension.misfit(options_.sample_rate)}) {
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
   }
+  const Origin origin{datagram.sender, format.station, datagram.destination};
+  if (streams_.size() > kMostStreams) streams_.clear();
+  Stream& stream = streams_[origin];
+  if (!header.invalid) stream.rate.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
+  if (std::string misfit = header.misfit(options_.sample_rate); !misfit.empty())
+    return tally.leave_out(&Tally::malformed, std::move(misfit));
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
   if (!options_.start) options_.start = start_by_default(options_, header);
 
   Samples samples{.position = header.position(*options_.start, options_.sample_rate),
                   .size = static_cast<Position>(format.values()),
-                  .origin = {datagram.sender, format.station, datagram.destination},
+                  .origin = origin,
                   .bytes_per_s = options_.sample_rate * format.parts};
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();
-  if (streams_.size() > kMostStreams) streams_.clear();
-  Stream& stream = streams_[samples.origin];
-  stream.rate.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
-  if (std::string misfit = stream.rate.misfit(false); !misfit.empty())
-    return tally.leave_out(&Tally::malformed, std::move(misfit));
+  samples.rate_doubt = stream.rate.doubt();
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
     if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, stream.clipping))
       tally.saturated += values.size();
@@ -79,9 +80,15 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
 
 std::string VdifDepacketiser::misfit(bool has_ended) const {
   for (const auto& [origin, stream] : streams_) {
-    if (std::string misfit = stream.rate.misfit(has_ended); !misfit.empty()) return misfit;
+    if (std::string misfit = stream.rate.misfit(has_ended); !misfit.empty() && !stream.rate.may_have_slipped())
+      return misfit;
   }
   return {};
+}
+
+std::string VdifDepacketiser::misfit_of(const Origin& stream) const {
+  const auto found = streams_.find(stream);
+  return found != streams_.end() ? found->second.rate.misfit(true) : "";
 }
 
 Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values) {

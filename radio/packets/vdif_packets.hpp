@@ -15,6 +15,7 @@ class VdifDepacketiser final : public Depacketiser {
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
   std::string advice() const override { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
   std::string misfit(bool has_ended) const override;
+  std::string misfit_of(const Origin& stream) const override;
 
  private:
   struct Stream {

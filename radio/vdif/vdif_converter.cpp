@@ -16,8 +16,13 @@ constexpr std::uint64_t kPatienceFrames = 16384;  // Many turns of the 1,024 thr
 // So many bad frames in a row are no accident: the recording has changed, or its time has jumped.
 constexpr std::uint64_t kMostDamagedInARow = 64;
 constexpr std::uint64_t kMostDamagedAtTheEnd = 4;
+constexpr std::size_t kWitnesses = 4;  // So many frames in a row do not have damaged stamps.
 constexpr std::size_t kMostGaps = 65536;
 constexpr const char* kLacksRate = "these VDIF headers do not say how many samples make a second; give --sample-rate";
+
+Rounds bytes_of(Position position, Position size) {
+  return {static_cast<Round>(position), static_cast<Round>(position + size)};
+}
 
 bool are_flags(ByteView values) {
   return std::ranges::all_of(values, [](std::byte value) { return value == kFlagByte; });
@@ -38,7 +43,8 @@ VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
       sink_(std::move(sink)),
       first_(position_of_round(options.from, options.round_bytes)),
       next_(first_),
-      end_(options.until ? position_of_round(*options.until, options.round_bytes) : kFar) {
+      end_(options.until ? position_of_round(*options.until, options.round_bytes) : kFar),
+      input_at_(first_) {
   if (options.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
   framer_.on_frame = [this](const VdifHeader& header, ByteView frame) { return take(header, frame), wants_more(); };
   framer_.on_damage = [this](const std::string& problem) { note_damage(problem); };
@@ -64,8 +70,13 @@ void VdifConverter::pause() {
   if (!done()) pass_on_after([&] { framer_.pause(); }, 0);
 }
 
-void VdifConverter::tick() {
+void VdifConverter::tick(Duration since_last) {
   const Position aged = std::exchange(next_at_tick_, next_);
+  stood_for_ = aged == next_ ? stood_for_ + since_last : 0s;
+  const bool is_silent = std::exchange(samples_seen_at_tick_, samples_seen_) == samples_seen_;
+  const bool is_stuck = aged == next_ && (!held_.empty() || (is_silent && !unplaced_.empty()));
+  stuck_ticks_ = is_stuck ? stuck_ticks_ + 1 : 0;
+  if (stood_for_ >= options_.flag_silent && stuck_ticks_ > 1) return pass_on_after([&] { give_up_gaps(); }, 0);
   pass_on(std::ranges::count_if(placed_, [&](const Placed& placed) { return placed.end > aged; }));
 }
 
@@ -79,6 +90,11 @@ void VdifConverter::vouch() const {
         fmt::format("the input is out of order: frames came after their rounds had been flagged, the first "
                     "for round {}",
                     *too_late_));
+  }
+  if (const std::optional<Round> round = first_left_out(); round && round < options_.vouches_below) {
+    throw Failure(fmt::format(
+        "the input is out of order: frames came far from their time and were left out, the first for round {}",
+        *round));
   }
   if (const Round last = next_ / options_.round_bytes; next_ % options_.round_bytes != 0) {
     throw BadInput(
@@ -104,7 +120,7 @@ void VdifConverter::pass_on_after(const std::function<void()>& step, std::size_t
 void VdifConverter::place_the_rest() {
   framer_.finish();
   check_rate(true);
-  drop_strays_at_the_end();
+  drop_last_strays();
   while (!held_.empty()) release_first();
   if (!done() && damaged_in_a_row_ >= std::clamp<std::uint64_t>(counts_.frames, 1, kMostDamagedAtTheEnd))
     throw BadInput(lasting_damage_);
@@ -143,9 +159,13 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
     // Frames that count on beyond a second's end show a wrong rate, however many of each second fit.
     const bool counts_on =
         last_frame_ && header.frame - *last_frame_ == 1 && !header.misfit(options_.sample_rate).empty();
+    if (counts_on && awaits_rate()) placed_.clear();
     return !last_frame_ || counts_on ? refuse(problem) : note_damage(problem);
   }
-  if (const std::string problem = jump(header); !problem.empty()) return note_damage(problem);
+  if (const std::string problem = jump(header); !problem.empty()) {
+    note_left_out(position_of(header), {static_cast<Position>(header.format.values()), input_at_});
+    return note_damage(problem);
+  }
   if (counts_.frames++ == 0) advice_ = extension.advice();
   last_frame_ = header.frame;
   damaged_in_a_row_ = 0;
@@ -156,6 +176,7 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
   if (extension.is_verbatim())
     std::ranges::transform(frame.last(values.size()), values.begin(), [](std::byte code) { return code ^ kFlagByte; });
   unplaced_.emplace_back(position_of(header), std::move(values));
+  samples_seen_ += header.format.samples();
   rate_.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
   check_rate(false);
 }
@@ -163,12 +184,21 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
 // A header that could mean half the rate has its frames wait, until their numbers tell, or three seconds' worth have
 // not.
 void VdifConverter::check_rate(bool has_ended) {
-  if (const std::string problem = rate_.misfit(has_ended); !problem.empty()) refuse(problem);
-  if (!has_ended && rate_.could_be_lower() &&
-      unplaced_.size() * unplaced_.back().second.size() < 3 * options_.sample_rate)
+  if (const std::string problem = rate_.misfit(has_ended); !problem.empty()) {
+    placed_.clear();
+    refuse(problem);
+  }
+  if (!has_ended && rate_.doubt() == RateDoubt::stated_lower &&
+      unplaced_.size() * unplaced_.back().second.size() < kSecondsThatShowTheRate * options_.sample_rate)
     return;
   for (auto& [position, values] : unplaced_) hold(position, std::move(values));
   unplaced_.clear();
+}
+
+// With any other header they wait only while more keep coming.
+bool VdifConverter::awaits_rate() const {
+  return !has_given_any_ && rate_.doubt() != RateDoubt::none &&
+         samples_seen_ < kSecondsThatShowTheRate * options_.sample_rate;
 }
 
 void VdifConverter::emit(ByteView values) {
@@ -224,6 +254,24 @@ void VdifConverter::note_if_too_late(Position end) {
   if (!too_late_ && end > 0 && missing_.covers({last, last + 1})) too_late_ = last / options_.round_bytes;
 }
 
+void VdifConverter::note_left_out(Position position, LeftOut frame) {
+  const bool is_unfilled = position >= next_ || (position >= 0 && missing_.overlaps(bytes_of(position, frame.size)));
+  if (is_unfilled && position < end_ && left_out_.size() < kMostGaps) left_out_.emplace(position, frame);
+}
+
+// A frame that left a gap where it came is no input that was passed over. Its stamp is damaged, and its round flagged.
+std::optional<Round> VdifConverter::first_left_out() const {
+  for (auto frame = left_out_.begin(); frame != left_out_.end();) {
+    const auto [position, first] = *frame;
+    std::size_t count = 0;
+    for (Position end = position; frame != left_out_.end() && frame->first == end; ++count) end += frame++->second.size;
+    const bool left_a_gap =
+        first.came_at < first_ || first.came_at >= next_ || missing_.overlaps(bytes_of(first.came_at, first.size));
+    if (count >= kWitnesses || !left_a_gap) return position / options_.round_bytes;
+  }
+  return {};
+}
+
 void VdifConverter::look_beyond_the_end(const VdifHeader& header) {
   if (header.invalid || !decoder_.misfit(header.format).empty() || !header.misfit(options_.sample_rate).empty()) return;
   note_if_too_late(position_of(header) + static_cast<Position>(header.format.values()));
@@ -231,6 +279,7 @@ void VdifConverter::look_beyond_the_end(const VdifHeader& header) {
 
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position end = position + std::ssize(values);
+  const Position came_at = std::exchange(input_at_, end);
   if (end <= first_) {
     if (options_.on_skipped) options_.on_skipped(end / static_cast<Position>(options_.round_bytes));
     return;
@@ -258,10 +307,9 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
     return;
   }
   // Left to wait until the stream came up to it, a frame with a damaged stamp would take a true one's place.
-  for (auto later = std::next(held_.emplace(position, Held{std::move(values)}).first); later != held_.end();) {
-    const bool is_stray = ++later->second.overtaken >= kReorderFrames;
-    counts_.dropped += is_stray ? 1 : 0;
-    later = is_stray ? held_.erase(later) : std::next(later);
+  for (auto later = std::next(held_.emplace(position, Held{std::move(values), 0, came_at}).first);
+       later != held_.end();) {
+    later = ++later->second.overtaken >= kReorderFrames ? drop_stray(later) : std::next(later);
   }
   // One that came too soon waits until the stream has passed it, since the true frame may be the very next.
   const auto is_due = [&](const auto& first) {
@@ -270,19 +318,45 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   while (!held_.empty() && (is_due(*held_.begin()) || held_.size() > kReorderFrames)) release_first();
 }
 
-// Too few have followed to count them out, but those that did are far behind.
-void VdifConverter::drop_strays_at_the_end() {
+VdifConverter::HeldFrames::iterator VdifConverter::drop_stray(HeldFrames::iterator frame) {
+  ++counts_.dropped;
+  const Held& held = frame->second;
+  if (!are_flags(held.values)) note_left_out(frame->first, {std::ssize(held.values), held.came_at});
+  return held_.erase(frame);
+}
+
+// Too few have followed to count them out. But the stream has not come up to them, and is far behind, or left room for
+// them where they came.
+void VdifConverter::drop_last_strays() {
   Position reached = next_;
   for (auto frame = held_.begin(); frame != held_.end();) {
-    const Position size = std::ssize(frame->second.values);
+    const auto& [values, overtaken, came_at] = frame->second;
+    const Position size = std::ssize(values);
     const bool is_far = frame->first - reached > static_cast<Position>(kReorderFrames) * size;
-    if (frame->first > reached && frame->second.overtaken > (is_far ? 0 : kReorderFrames / 16)) {
-      ++counts_.dropped;
-      frame = held_.erase(frame);
+    const bool fits_where_it_came = came_at >= next_ && !held_.contains(came_at) && held_.contains(came_at + size) &&
+                                    !held_.contains(frame->first + size);
+    if (frame->first > std::max(reached, input_at_) &&
+        overtaken > (is_far || fits_where_it_came ? 0 : kReorderFrames / 16)) {
+      frame = drop_stray(frame);
     } else {
       reached = frame++->first + size;
     }
   }
+}
+
+// The stream may come back, so a long gap is not flagged on the word of a stamp or two.
+void VdifConverter::give_up_gaps() {
+  check_rate(true);
+  drop_last_strays();
+  while (!held_.empty()) {
+    const auto first = held_.begin();
+    const auto reach = static_cast<Position>(kReorderFrames * first->second.values.size());
+    const bool is_witnessed =
+        held_.size() >= kWitnesses && std::next(first, kWitnesses - 1)->first - first->first <= reach;
+    if (first->first - next_ > reach && !is_witnessed) break;
+    release_first();
+  }
+  pass_on(0);
 }
 
 void VdifConverter::release_first() {
@@ -293,6 +367,7 @@ void VdifConverter::release_first() {
   std::vector<std::byte>& values = frame.mapped().values;
   if (are_flags(values)) counts_.flagged_bytes += end - next_;
   if (!are_flags(values)) samples_end_ = end;
+  left_out_.erase(frame.key());
   values.erase(values.begin(), values.begin() + (next_ - frame.key()));
   values.resize(end - next_);
   placed_.push_back({std::exchange(next_, end), end, std::move(values)});
@@ -314,8 +389,10 @@ void VdifConverter::pass_on(std::size_t kept) {
     flags.fill(kFlagByte);
     return flags;
   }();
+  if (kept > 0 && awaits_rate()) return;
   for (; placed_.size() > kept; placed_.pop_front()) {
     const auto& [position, end, values] = placed_.front();
+    has_given_any_ = has_given_any_ || !are_flags(values);
     if (!values.empty()) emit(values);
     for (Position next = position; values.empty() && next < end; next += std::ssize(kFlags))
       emit(ByteView(kFlags).first(std::min(end - next, std::ssize(kFlags))));

@@ -2,7 +2,7 @@
 //
 // A sample's time stamp decides its place in the feed, and whatever is invalid, damaged or missing there is flagged.
 // What comes out depends on the bytes that go in, never on when or in what pieces they come, so a resend repeats it
-// exactly.
+// exactly. The exception is a thread that stands still: what it has brought cannot wait for ever.
 #pragma once
 
 #include <deque>
@@ -33,6 +33,8 @@ struct VdifOptions {
   std::uint32_t max_gap_s = 60;
   // Unless a live stream has come to where UTC is, or this says that others have logged the feed that far.
   std::function<bool(Position)> is_logged;
+  // Others flag a feed that has stood still for so long. So the frames behind a gap wait no longer than that.
+  Duration flag_silent = kNever;
   std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
 };
 
@@ -66,7 +68,7 @@ class VdifConverter {
   void vouch() const;  // After that. Throws if it vouches, and has left samples out.
 
   // Call it now and then. No frame waits for a rival beyond the second call, however slow or silent its thread is.
-  void tick();
+  void tick(Duration since_last);
 
   bool done() const { return next_ >= end_; }
   // Once it is done, only to see whether the input still has frames for a gap that was flagged.
@@ -76,6 +78,17 @@ class VdifConverter {
   std::string advice() const { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
 
  private:
+  struct Held {
+    std::vector<std::byte> values;
+    std::size_t overtaken = 0;  // How many frames from before it have come after it.
+    Position came_at = 0;       // Where the frame before it in the input ended.
+  };
+  using HeldFrames = std::map<Position, Held>;
+  struct LeftOut {
+    Position size = 0;
+    Position came_at = 0;
+  };
+
   std::string at_offset(const std::string& problem) const;
   [[noreturn]] void refuse(const std::string& problem) const { throw BadInput(at_offset(problem)); }
   void note_damage(const std::string& problem);
@@ -90,7 +103,12 @@ class VdifConverter {
   void hold(Position position, std::vector<std::byte> values);
   bool follows_on(const VdifHeader& header) const;
   bool is_after_an_outage(const VdifHeader& header, double gap_s) const;
-  void drop_strays_at_the_end();
+  HeldFrames::iterator drop_stray(HeldFrames::iterator frame);
+  void drop_last_strays();
+  void give_up_gaps();
+  void note_left_out(Position position, LeftOut frame);
+  std::optional<Round> first_left_out() const;
+  bool awaits_rate() const;
   void release_first();
   void flag_up_to(Position position);
   void pass_on(std::size_t kept);
@@ -113,11 +131,8 @@ class VdifConverter {
   std::string lasting_damage_;  // The first of those.
   std::string first_damage_;
   std::string advice_;
-  struct Held {
-    std::vector<std::byte> values;
-    std::size_t overtaken = 0;  // How many frames from before it have come after it.
-  };
-  std::map<Position, Held> held_;
+  HeldFrames held_;
+  std::map<Position, LeftOut> left_out_;  // For their stamps, and no other frame has filled their places.
   struct Placed {
     Position position = 0;
     Position end = 0;
@@ -129,9 +144,15 @@ class VdifConverter {
   std::optional<Round> too_late_;  // The first for which a frame came after its gap was flagged.
   Position samples_end_ = 0;
   Position next_at_tick_ = 0;
+  Duration stood_for_{};  // Since `next_` last moved.
+  int stuck_ticks_ = 0;   // Of that time, with frames waiting.
+  bool has_given_any_ = false;
+  std::uint64_t samples_seen_ = 0;
+  std::uint64_t samples_seen_at_tick_ = 0;
   Position first_;
   Position next_;
   Position end_;
+  Position input_at_;  // The end of the last frame that was put in order.
   std::uint64_t frames_of_others_ = 0;
   Counts counts_;
 };

@@ -7,6 +7,8 @@
 namespace tidelock::radio {
 namespace {
 
+constexpr std::uint64_t kShortSeconds = 2;  // One may be cut short by an outage.
+
 std::uint64_t samples_through(const VdifHeader& header) { return (header.frame + 1) * header.format.samples(); }
 
 }  // namespace
@@ -15,9 +17,17 @@ void VdifRateCheck::see(const VdifHeader& header, std::uint64_t sample_rate, std
   sample_rate_ = sample_rate;
   lower_rate_ = lower_rate;
   const std::optional<VdifHeader> last = std::exchange(last_, header);
-  if (!last) return;
+  const std::int64_t second = header.unix_time();
   // Only two frames in a row say anything, since one number may be damaged.
-  if (header.seconds == last->seconds && header.frame == last->frame + 1 && samples_through(header) > longest_second_) {
+  const bool follows_on = last && header.seconds == last->seconds && header.frame == last->frame + 1;
+  if (samples_through(header) > sample_rate) {
+    if (follows_on) overrun_second_ = second, full_second_.reset();
+    return;
+  }
+  if (full_second_ && second > *full_second_) has_turned_ = true, overrun_second_.reset();
+  if (is_near_the_end(samples_through(header)) && second != overrun_second_) full_second_ = second;
+  if (!last) return;
+  if (follows_on && samples_through(header) > longest_second_) {
     longest_second_ = samples_through(header);
     seconds_that_long_ = 0;
   }
@@ -25,12 +35,22 @@ void VdifRateCheck::see(const VdifHeader& header, std::uint64_t sample_rate, std
     ++seconds_that_long_;
 }
 
-bool VdifRateCheck::could_be_lower() const { return lower_rate_ != 0 && longest_second_ <= lower_rate_; }
+// A recorder may lose the last few frames of each second.
+RateDoubt VdifRateCheck::doubt() const {
+  if (overrun_second_) return RateDoubt::disproved;
+  if (is_near_the_end(longest_second_)) return has_turned_ ? RateDoubt::none : RateDoubt::unproven;
+  if (seconds_that_long_ >= kShortSeconds) return RateDoubt::disproved;
+  return lower_rate_ != 0 && longest_second_ <= lower_rate_ ? RateDoubt::stated_lower : RateDoubt::unproven;
+}
 
-// One second may be cut short by an outage. And a recorder may lose the last few frames of each.
 std::string VdifRateCheck::misfit(bool has_ended) const {
-  const std::uint64_t enough = has_ended && longest_second_ == lower_rate_ ? 1 : 2;
-  if (seconds_that_long_ < enough || longest_second_ >= sample_rate_ - sample_rate_ / 10) return {};
+  if (overrun_second_) {
+    return fmt::format(
+        "its frame numbers go on beyond {} samples in a second; change the graph's --bandwidth or --sample-rate",
+        sample_rate_);
+  }
+  const std::uint64_t enough = has_ended && longest_second_ == lower_rate_ ? 1 : kShortSeconds;
+  if (seconds_that_long_ < enough || is_near_the_end(longest_second_)) return {};
   return fmt::format(
       "its frame numbers start again after {} samples in each second, not {}; change the graph's --bandwidth or "
       "--sample-rate",

@@ -1,7 +1,8 @@
 // Holds a stream's frame numbers against the sample rate that it is taken for.
 //
 // With a rate that is too high every frame fits, and each second's samples would be squeezed into its first part. Only
-// the number at which the frames start again from 0 shows that.
+// the number at which the frames start again from 0 shows that. With one that is too low, each second's first part
+// would be stretched over the whole, and only the frames that count on beyond its end show that.
 #pragma once
 
 #include <optional>
@@ -10,19 +11,36 @@
 
 namespace tidelock::radio {
 
+inline constexpr std::uint64_t kSecondsThatShowTheRate = 3;
+
+enum class RateDoubt : std::uint8_t {
+  none,
+  unproven,      // No second has been seen to end where it should.
+  stated_lower,  // They all fit a lower rate too, which their headers could mean.
+  disproved,     // The last seconds did not fit. This one may.
+};
+
 class VdifRateCheck {
  public:
-  // A valid frame that fits `sample_rate`. `lower_rate` is another that its extended header could mean, or 0.
+  // A valid frame. `lower_rate` is another rate that its extended header could mean, or 0.
   void see(const VdifHeader& header, std::uint64_t sample_rate, std::uint64_t lower_rate);
 
-  bool could_be_lower() const;               // The frames so far fit `lower_rate` as well.
+  RateDoubt doubt() const;
   std::string misfit(bool has_ended) const;  // How they contradict `sample_rate`, or nothing.
 
+  // Seconds have ended where they should, so one that counts on may only have missed its pulse.
+  bool may_have_slipped() const { return has_turned_ && overrun_second_; }
+
  private:
+  bool is_near_the_end(std::uint64_t samples) const { return samples >= sample_rate_ - sample_rate_ / 10; }
+
   std::uint64_t sample_rate_ = 0;
   std::uint64_t lower_rate_ = 0;
   std::uint64_t longest_second_ = 0;  // In samples.
   std::uint64_t seconds_that_long_ = 0;
+  std::optional<std::int64_t> full_second_;     // It has come near its end, and no further.
+  std::optional<std::int64_t> overrun_second_;  // Until a later one has ended where it should.
+  bool has_turned_ = false;
   std::optional<VdifHeader> last_;
 };
 

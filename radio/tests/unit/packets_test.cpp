@@ -374,6 +374,18 @@ TEST_F(Packets, WhatCameInTimeByTheFasterOfTwoPathsIsKeptWhateverTheSlowerLoses)
   }
 }
 
+TEST_F(Packets, TheFasterPathIsTakenThoughTheSlowerFailsJustWhereThatReturns) {
+  for (const Position skew : {100, 400, 900}) {
+    start();
+    for (Position number = 0; number < 9000; ++number) {
+      wait(1ms);
+      if (number < 1000 || number >= 2000) send(number);
+      if (number >= skew && number - skew < 2000) send(number - skew);
+    }
+    EXPECT_EQ(tally().taken, 9000) << skew;
+  }
+}
+
 TEST_F(Packets, ALoneRivalTakesBackTheOneThatCameFirst) {
   send(0), send(1, 111), send(2), send(1), send(3);
   EXPECT_THAT(rounds(), ElementsAre(0, kFlag, 2, 3));
@@ -394,6 +406,76 @@ TEST_F(Packets, OfTwoStreamsFromOneSenderNeitherIsTakenHoweverTheyTakeTurns) {
     EXPECT_LE(tally().taken, burst);
     EXPECT_THAT(tally().complaint, testing::HasSubstr("two streams"));
   }
+}
+
+TEST_F(Packets, AStepBackCostsNoneThatFollowItWhetherTheStreamGoesOnOrEnds) {
+  for (const Position step : {30, 100, 1000, 2000}) {
+    for (const Position end : {3010, 6000}) {
+      start(), stream(0, 3000);
+      for (Position number = 3000 - step; number < 3000; ++number) wait(1ms), send(number, 111);
+      stream(3000, end);
+      receiver->quarantine().advance(now), wait(4s), receiver->quarantine().advance(now);
+      first = 3000;
+      EXPECT_EQ(ready(), end) << step;
+      EXPECT_THAT(flagged(), ElementsAre()) << step;
+    }
+  }
+}
+
+TEST_F(Packets, ASecondThatCountsOnCostsNoneOfTheNextUnlessThatDoesSoToo) {
+  for (const bool live : {true, false}) {
+    start(0, {.station = 0}, live), stream(0, 2000);
+    VdifHeader header = VdifHeader::at(k2020 + 1);
+    header.format.parts = 1;
+    const auto count_on = [&] {
+      for (Position number = 1000; number < 2000; ++number) {
+        const Buffer packet = make_vdif_packet(header, 2000 * kBytes, number * kBytes, std::vector<std::byte>(kBytes));
+        receiver->take({packet.view(), now, sender, address});
+      }
+      ++header.seconds;
+    };
+    count_on(), stream(2000, 3001);
+    EXPECT_EQ(tally().taken, 3001);
+    if (!live) continue;
+    ++header.seconds, stream(3001, 4000);
+    for (Position second = 4; second < 12; ++second) count_on(), stream(1000 * second, 1000 * (second + 1));
+    EXPECT_EQ(tally().taken, 4000);
+  }
+}
+
+TEST_F(Packets, UnreadableOnesOfACaptureCountWhereItsStreamLacksSamples) {
+  const auto junk = [&](int count, IpAddress from) {
+    while (count-- > 0) receiver->take({{}, now, from, address});
+  };
+  start_capture(), capture(0, 10), junk(9, sender), capture(10, 20), junk(9, host(2)), capture(25, 30);
+  junk(1, sender), capture(31, 40), send(41), send(40), junk(9, sender), capture(42, 50);
+  EXPECT_EQ(receiver->omissions().first(), std::nullopt);
+  receiver->omissions().note_cut({{}, now, sender, address});
+  EXPECT_EQ(receiver->omissions().first(), 50 * kBytes);
+  capture(50, 60), junk(4, sender), capture(64, 70);
+  EXPECT_EQ(receiver->omissions().first(), 60 * kBytes);
+}
+
+TEST_F(Packets, OfTwoStreamsNoneIsTakenBecauseItsRivalWasLost) {
+  for (Position number = 0; number < 5000; ++number) {
+    wait(1ms);
+    if (number % 100 != 50) send(number, 1);
+    if (number % 100 != 70) send(number, 2);
+  }
+  receiver->quarantine().advance(now), wait(4s), receiver->quarantine().advance(now);
+  EXPECT_EQ(tally().taken, 0);
+}
+
+TEST_F(Packets, ThoseThatWaitForARivalKeepFlagsOffAndUseUpNoHold) {
+  stream(0, 9000);
+  for (Position number = 8000; number < 9000; ++number) wait(1ms), send(number, 111);
+  stream(9000, 9010), receiver->quarantine().advance(now);
+  EXPECT_EQ(receiver->quarantine().first_round(), std::nullopt);
+  stream(9010, 10'500), receiver->quarantine().advance(now);
+  EXPECT_EQ(receiver->quarantine().first_round(), 9000);
+  stream(10'500, 11'500);
+  EXPECT_EQ(ready(), 11'500);
+  EXPECT_EQ(tally().overflowed, 0);
 }
 
 TEST_F(Packets, ACaptureOfTwoStreamsFromOneSenderIsRefused) {

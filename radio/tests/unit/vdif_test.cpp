@@ -192,6 +192,51 @@ TEST(Vdif, AndThenNobodyVouchesForTheRecording) {
   EXPECT_THROW(rounds(frames, {.sample_rate = 8000, .vouches_below = kForever}), Failure);
 }
 
+std::vector<Frame> at_100_a_second(std::initializer_list<Rounds> parts) {
+  std::vector<Frame> frames;
+  for (const Rounds part : parts) {
+    for (std::uint32_t index = part.first; index < part.end; ++index) frames.push_back({index % 100, index / 100});
+  }
+  return frames;
+}
+
+TEST(Vdif, NorIfAPartComesFarFromItsTimeHoweverShortThatIs) {
+  const auto feed = [](std::initializer_list<Rounds> parts) {
+    rounds(at_100_a_second(parts), {.sample_rate = 800, .vouches_below = kForever});
+  };
+  for (const Round count : {1, 4, 40}) {
+    for (const Round far : {1000, 9000}) {
+      EXPECT_THROW(feed({{0, 200}, {far, far + count}, {200, far}}), Failure) << count << " " << far;
+      EXPECT_THROW(feed({{0, 200}, {200 + count, far}, {200, 200 + count}, {far, far + 99}}), Failure) << count;
+      EXPECT_NO_THROW(feed({{0, 200}, {far, far + count}, {200, far + count}})) << count << " " << far;
+    }
+  }
+  EXPECT_NO_THROW(feed({{0, 200}, {1000, 1001}, {201, 500}}));  // A damaged stamp.
+}
+
+TEST(Vdif, ADamagedStampNearTheEndIsLeftOutIfAnyFrameFollowsIt) {
+  for (Round bad = 15; bad < 19; ++bad) {
+    const Values values =
+        rounds(at_100_a_second({{0, bad}, {bad + 32, bad + 33}, {bad + 1, 20}}), {.sample_rate = 800});
+    EXPECT_EQ(values.size(), 20) << bad;
+    EXPECT_EQ(std::ranges::count(values, kFlag), 1) << bad;
+  }
+}
+
+TEST(Vdif, FramesBehindAGapWaitUntilOthersWouldFlagThemButAStrayGoesOnWaiting) {
+  std::size_t given = 0;
+  VdifConverter converter({.sample_rate = 800, .round_bytes = 8, .flag_silent = 3s},
+                          [&](ByteView out) { given += out.size() / 8; });
+  converter.push(Buffer(stream(at_100_a_second({{0, 10}, {11, 20}, {22, 23}, {3000, 3001}}))).view());
+  converter.pause();
+  for (int tick = 0; tick < 14; ++tick) converter.tick(200ms);
+  EXPECT_EQ(given, 10);
+  for (int tick = 0; tick < 2; ++tick) converter.tick(200ms);
+  EXPECT_EQ(given, 23);
+  for (int tick = 0; tick < 99; ++tick) converter.tick(200ms);
+  EXPECT_EQ(given, 23);
+}
+
 TEST(Vdif, OfTwoFramesWithOneStampAndOtherSamplesNotEvenTheFirstIsTaken) {
   const std::string other(8, '\x8F');
   EXPECT_THAT(rounds({{0}, {.number = 1, .payload = other}, {2}, {1}, {3}}), ElementsAre(0, kFlag, 2, 3));
@@ -344,6 +389,11 @@ TEST(Vdif, ARecordingOfHalfTheRateIsRefusedBeforeAnyOfItIsGiven) {
 
 TEST(Vdif, ARateThatIsTooHighIsRefusedThoughNoHeaderStatesOne) {
   EXPECT_THAT([] { convert(stating_1000(0, 5, 40), {.sample_rate = 1600}); }, refusal("after 1000 samples"));
+}
+
+TEST(Vdif, AndNoneOfThatRecordingIsGiven) {
+  VdifConverter converter({.sample_rate = 1600}, [](ByteView) { ADD_FAILURE(); });
+  EXPECT_THROW(converter.push(Buffer(stating_1000(0, 5, 40)).view()), BadInput);
 }
 
 TEST(Vdif, FramesOfAnOddCountAreTurnedOverAndFlaggedInPairs) {

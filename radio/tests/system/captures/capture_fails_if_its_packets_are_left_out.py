@@ -2,7 +2,6 @@
 """Exit code 0 tells the user that a capture can be deleted. In its last third the path's MTU is smaller, so each
 datagram is in two fragments. Those must be logged, or `receive` must fail. With --control none is cut."""
 # Bug: 1624
-# Open: always
 import struct
 import sys
 

@@ -5,7 +5,6 @@ alone if that succeeded, and otherwise after the first, as docs/digitisers.md sa
 The seam is within a heap of four packets. With `swapped` a heap is one packet, and the seam is between two that
 changed places on the way. With --control it is between two heaps in order."""
 # Bug: 1631
-# Open: always
 # Cases: swapped
 import sys
 

@@ -2,7 +2,6 @@
 """A capture of 1.5 s comes through a pipe, and has half the feed's rate. `receive` must not exit 0 with its samples at
 the wrong times. With --control it is a file."""
 # Bug: 1550
-# Open: always
 import struct
 import sys
 

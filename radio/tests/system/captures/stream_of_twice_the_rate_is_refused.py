@@ -2,7 +2,6 @@
 """A digitiser samples twice as fast as the feed is said to. `feed --vdif` refuses that within a second. `receive` must
 not go on logging the first half of each second as if it were the whole. With --control the rate is the right one."""
 # Bug: 1623
-# Open: always
 # Cases: live
 import socket
 import sys

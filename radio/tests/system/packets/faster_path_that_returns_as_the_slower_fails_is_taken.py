@@ -4,7 +4,6 @@
 The slower is 0.4 s behind. The faster is away for a second, and the slower fails from the packet with which it returns,
 as when a route is switched and switched back. With --control the slower does not fail."""
 # Bug: 1630
-# Open: always
 # Cases: utc
 import socket
 import struct

@@ -2,7 +2,6 @@
 """A digitiser misses a pulse, and stamps one second twice. Once its stamps have caught up, its packets have no rival
 and must be logged. With --control it misses none."""
 # Bug: 1477
-# Open: always
 import socket
 import sys
 import time

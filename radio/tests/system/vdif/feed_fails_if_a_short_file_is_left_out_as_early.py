@@ -2,7 +2,6 @@
 """Eleven files are joined as a shell's * sorts them: 0, 1, 10, 2, ... The latest has only 40 frames. Exit code 0 must
 mean that the feed has them all. With --control they are in order."""
 # Bug: 1551
-# Open: always
 import sys
 
 from support.lab import F, START, Lab, ok, vdif

@@ -2,7 +2,6 @@
 """docs/correlator.md: only a frame that comes 64 or more too soon is left out. Near a recording's end one frame is
 lost, and the next overtakes five others. With --control that is in its middle."""
 # Bug: 1636
-# Open: always
 import sys
 
 from support.lab import F, START, Lab, ok, said, vdif

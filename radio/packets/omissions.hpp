@@ -1,0 +1,33 @@
+// Finds the samples that a capture has, or had, in packets that could not be read. Those have no stamp to go by. So
+// they count if they went the same way as the stream, and it lacks samples just where they came.
+#pragma once
+
+#include <map>
+
+#include "core/round_set.hpp"
+#include "radio/packets/datagram.hpp"
+
+namespace tidelock::radio {
+
+class Omissions {
+ public:
+  void note_read(const Samples& samples);
+  void note_cut(const Datagram& datagram) { note(datagram, kWitnesses); }  // It was sound when it was sent.
+  void note_malformed(const Datagram& datagram) { note(datagram, 1); }
+  // Once the capture has ended.
+  std::optional<Position> first() const;
+
+ private:
+  static constexpr Position kWitnesses = 4;  // Fewer malformed ones in a row are damage, and have no samples.
+
+  void note(const Datagram& datagram, Position weight);
+  bool has_unread_of(const Origin& origin) const;
+
+  std::map<std::pair<IpAddress, UdpAddress>, Position> unread_;  // Since the last that was read.
+  std::optional<Origin> last_origin_;
+  Round last_end_ = 0;
+  RoundSet read_;  // By bytes, as is the next.
+  RoundSet suspected_;
+};
+
+}  // namespace tidelock::radio
