@@ -20,6 +20,7 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   // Machines that are away do not make fewer copies enough for input.
   const bool is_feed = plan.logs[log].is_feed;
   const std::size_t in_service = reports.in_service();
+  if (is_feed && code.is_mirror() && in_service >= Code::kLeastCoded && segment.rounds.end < kForever) ++most;
   wanted = std::clamp(reports.workers(), Code::least_machines(is_feed, in_service), most);
   const Seats& seats = reports.roomy_seats();
   const bool is_too_wide = !wants_wholes && seats.width(is_feed, in_service) < wanted;

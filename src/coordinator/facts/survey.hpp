@@ -1,7 +1,8 @@
 // How some rounds of a segment stand on its holders, against how they should on the machines that there are.
 //
 // A mirror should have three whole copies, and a coded segment all its shards, one to a machine. With too few machines
-// for two shards to spare, that is mirrored instead, for as long as it is so.
+// for two shards to spare, that is mirrored instead, for as long as it is so. Where new input is coded, and so survives
+// three losses, sealed input that was mirrored gets a fourth copy.
 //
 // What a rack has beyond its share does not count, and so is moved. The share is that of a new epoch, or more while
 // racks are away or full. If it is then more than the segment could lose, the excess gets a second holder in another

@@ -4,7 +4,6 @@
 A run begins on three machines, and three more join. The first three then lose their power at once. The feed goes on, and its latest input is to be had,
 but every copy of the checkpoint, and of the input from before the others joined, is off. The graph stands until they are back."""
 # Bug: 313
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

@@ -6,7 +6,6 @@ the four lose their disks.
 
 Right: the fourth has the rounds. Seen: it was told to delete them. With --control only two disks are lost."""
 # Bug: 1647
-# Open: always
 import contextlib
 import os
 import shutil
