@@ -35,7 +35,7 @@ The first two are the last hunt's, and the last is one of CI's.
 | 2710016572, plain | A seal had rounds copied to a hung disk, lost their source, and ended before them. When they landed, that disk passed for one that had been away. The feed was sealed again; fed meanwhile, it forks. | The tail remembers how far it ever had rounds copied. | `DoNotPassForADiskThatWasAwayDuringTheSeal` |
 | 2714016160, analysts | After a recovery, status counted an unacknowledged record as saved, and then missed it for good. | An epoch that was sealed after all those in doubt counts only to its end. | `DoNotCountAsSavedBecauseAnEarlierEpochIsInDoubt` |
 | 2713017524, shifts | A stop was confirmed while the run went on. A disk had just brought an older resumption, from a clock two hours ahead. | An order that is overruled like that before its answer is carried out again. | `AStopThatIsOverruledBeforeItIsConfirmedIsCarriedOutAgain` |
-| 2710020957, plain | One of four machines had a slow disk for good. Two sound ones were out for a moment, so an output went on with that disk and one other. A successor was named at 6.6 s and never took over, the slow machine was never set aside, and the run had not ended after two minutes. | **None.** It came last, and is traced no further. | |
+| 2710020957, plain | One of four machines had a slow disk for good. Two sound ones were out for a moment, so an output went on with that disk and one other. A successor was named at 6.6 s and never took over, the slow machine was never set aside, and the run had not ended after two minutes. | The tail is sealed instead; see [1752](../bugs/1752-successor-waits-for-a-slow-pair.md). | `AThirdMachineNeedNotWaitForItsBacklog` |
 | 2710022863, plain | A fault erased every copy of some input, while one of its machines was away and another was then lost. A read of those rounds waited for good, and did not say that they were lost. | **None; it is not traced further.** | none |
 | 424, operators | etcd was restored between two of a reader's reads, and it gave up on records that were sound. | It takes three such reads in a row. | `TakeNoRestoreBetweenTwoOfTheirReadsForDamage` |
 

@@ -24,6 +24,7 @@ class Fanout {
   bool backlog_is_full() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
   MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
+  MachineId slowest_machine() const { return tail_.ensemble.members[slowest()].machine; }
   void add_member_lags(std::vector<MemberLag>& lags) const;
 
   void connect();

@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 namespace tidelock {
+namespace {
+constexpr Duration kSuccessorPatience = 2s;
+}
 
 Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, Witness& witness,
            const Round& furthest_read, Task on_change)
@@ -49,7 +52,10 @@ std::string Head::notice() const {
   return notice.empty() && successor_ ? successor_->notice() : notice;
 }
 
+// A successor takes over only once the tail has committed all before it, and the tail's quorum may need a slow disk.
 MachineId Head::laggard() const {
+  if (successor_ && committed_ < successor_->first() && commit_wait() > kSuccessorPatience)
+    return tail_->slowest_machine();
   return tail_->laggard() == kNoMachine && successor_ ? successor_->laggard() : tail_->laggard();
 }
 
