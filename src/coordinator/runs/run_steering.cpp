@@ -21,6 +21,15 @@ constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last save
 constexpr Duration kStartPatience = 10s;
 constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
 
+// A seal with --accept-loss has left it without the last rounds of an output.
+bool is_no_longer_done(const Plan& plan) {
+  const auto ends_short = [&](const LogLayout& log) {
+    return !log.is_feed && !log.borrowed && log.tail.is_final() && !log.catching_up() &&
+           log.tail.first < plan.options.rounds;
+  };
+  return plan.state == RunState::done && !plan.unproven && std::ranges::any_of(plan.logs, ends_short);
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
@@ -76,6 +85,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.computes()) heed_reports(plan, reports);
   if (has_failed(before.first) && before.second != plan.orders) recomputation_.note_failed_replay();
   if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
+  if (is_no_longer_done(plan)) {
+    plan.enter(RunState::running);
+    plan.halt();
+  }
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
     plan.enter(RunState::done);
     note_compared(plan, progress_);

@@ -7,7 +7,6 @@ and is sent the same frames again. Then all machines are back.
 Right: `read` gives all 2,000 rounds. Seen: the run is done with 1,032, status does not say so, and `read` prints those
 and never ends. With --control the machines return in place of the seal."""
 # Bug: 1487
-# Open: always
 import os
 import signal
 import subprocess
