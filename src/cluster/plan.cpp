@@ -124,7 +124,9 @@ void Plan::note_flagged(LogId feed, const FlagCount& count) {
 
 ClockSettings Plan::clock() const {
   ClockSettings clock = options.clock;
-  if (ended()) std::tie(clock.rate, clock.pacing) = std::pair(0, Pacing::greedy);
+  if (ended()) clock.pacing = Pacing::greedy;
+  // Rounds that were saved have been due. Those that an abandoned tail only may have saved need not be.
+  if (ended() && std::ranges::none_of(logs, &LogLayout::catching_up)) clock.rate = 0;
   return clock;
 }
 

@@ -189,6 +189,16 @@ void note_given_up(LogLayout& log, Epoch epoch, Round end) {
   log.epoch_ends.try_emplace(epoch, EpochEnd{end, true, false, true});
 }
 
+void await_abandoned_disks(Plan& plan) {
+  for (LogLayout& log : plan.logs) {
+    for (const Abandoned& old : log.abandoned) {
+      std::erase_if(log.epoch_ends,
+                    [&](const auto& end) { return end.first == old.epoch && !end.second.is_provisional; });
+      note_given_up(log, old.epoch, log.tail.first);
+    }
+  }
+}
+
 void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end) {
   if (end.heard == 0) return;
   const auto [entry, is_new] = log.epoch_ends.try_emplace(epoch);
@@ -320,10 +330,10 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
           {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_barrier(plan, tail, from_input)});
       if (!tail.was_hidden || no_epoch_is_hidden)
         tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
+      const Round more =
+          may_still_save(plan, reports.cluster(), tail) ? rounds_out_of_sight(plan, graph, log, tail) : 0;
+      tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age, more));
       if (!is_fed(graph, log)) {
-        const Round more =
-            may_still_save(plan, reports.cluster(), tail) ? rounds_out_of_sight(plan, graph, log, tail) : 0;
-        tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age, more));
         const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
         note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
       }

@@ -94,6 +94,11 @@ RoundSet awaited_originals(const Plan& plan, const Recomputation::Facts& facts, 
   return recorded_rounds(plan, facts, node).missing(awaited);
 }
 
+// The plan has only the words of a failure, as node/audit.hpp and agent/cell/runner.cpp put it.
+bool gives_other_bytes(const Plan& plan) {
+  return plan.failed() && plan.failure.find(" is not deterministic") != std::string::npos;
+}
+
 bool feeds_are_known(const Plan& plan) {
   return std::ranges::all_of(plan.logs, [](const LogLayout& log) {
     return !log.is_feed || log.tail.is_final() || log.tail.state == TailState::open;
@@ -109,6 +114,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
   if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
   if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
   has_failed_ &= plan.failed();
+  if (gives_other_bytes(plan)) await_abandoned_disks(plan);
   bool can_rewind = may_replay(plan);
   for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= !cuts.starts(part).empty();
   std::vector<RoundSet> gaps;
@@ -159,14 +165,9 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
   if (outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_) plan.halt();
 }
 
-// The plan has only the words of a failure, as agent/cell/supervisor.cpp and RunSteering::heed_reports put it.
 bool Recomputation::may_replay(const Plan& plan) const {
   if (!plan.failed()) return true;
-  if (has_failed_ || !plan.options.is_original()) return false;
-  const std::string_view text = plan.failure;
-  const std::string_view what = text.substr(std::min(text.size(), text.find(' ', std::string_view("node ").size())));
-  return text.starts_with("machine ") ||
-         (text.starts_with("node ") && (what.starts_with(" crashed ") || what.starts_with(" was stuck ")));
+  return !has_failed_ && plan.options.is_original() && !gives_other_bytes(plan);
 }
 
 bool recomputes(const Plan& plan) {

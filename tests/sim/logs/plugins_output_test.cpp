@@ -36,6 +36,14 @@ struct PluginsOutput : SmallRun {
     saved = read(kOutput);
     ASSERT_EQ(saved.size(), kEnd * kFrameBytes);
   }
+  // Ten more rounds are saved and read, and the coordinator does not hear of that.
+  void save_unseen() {
+    observe(7);
+    for (const std::size_t place : {0, 1, 2}) member(kOutput, place).computer().sickness.report_delay = 10s;
+    ASSERT_TRUE(feed({2000, 2010}));
+    world.run_for(100ms);
+    ASSERT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
+  }
   void stop() {
     cluster.ask({.verb = Verb::stop}, 1s);
     world.run_for(3s);
@@ -150,17 +158,23 @@ TEST_F(PluginsOutput, ItWaitsForHoldersIfTheRecordsAreAwayToo) {
   expect_mended();
 }
 
-// The last rounds are saved and read, and their machines go before the coordinator hears of that.
 TEST_F(PluginsOutput, TheLastRoundsOfAnAbandonedTailAreCheckedToo) {
-  observe(7);
-  for (const std::size_t place : {0, 1, 2}) member(kOutput, place).computer().sickness.report_delay = 10s;
-  ASSERT_TRUE(feed({2000, 2010}));
-  world.run_for(100ms);
-  ASSERT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
+  save_unseen();
   keep_differing_in(kEnd + 5);
   switch_holders_off();
   EXPECT_THAT(read(kOutput, {kEnd, kEnd + 10}), Not(HasSubstr("#")));
   expect_caught(kEnd + 5);
+}
+
+TEST_F(PluginsOutput, WhatAnAbandonedTailHadSavedReturnsWithItsDisks) {
+  save_unseen();
+  keep_differing_in(kEnd);
+  switch_holders_off();
+  expect_caught(kEnd);
+  for (SimMachine& each : cluster.machines()) each.computer().sickness = {};
+  start_all();
+  world.run_for(10s);
+  EXPECT_EQ(read(kOutput, {0, kEnd + 10}), std::string((kEnd + 10) * kFrameBytes, '.'));
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 A guest with a pin falls out of its host's retention, and so fails. A pinned round then rots on every disk, and is
 called lost, though an audit has just computed it. With --control the guest is left stopped, and does not fail."""
 # Bug: 1643
-# Open: always
 import sys
 
 from support.lab import flip, need, said, status, until

@@ -9,7 +9,6 @@ have other bytes, the run goes on, and status is clean. With --control only the 
 
 etcd is frozen first only so that its count of the saved rounds is always behind. Otherwise it is by up to a second."""
 # Bug: 1604
-# Open: always
 import signal
 import subprocess
 import sys

@@ -3,7 +3,6 @@
 
 Its input has been sent far in advance. It loses all its nodes and two of its output's machines, and is stopped."""
 # Bug: 1151
-# Open: by timing
 import os
 import sys
 import time
