@@ -16,6 +16,9 @@ The last rounds of an abandoned tail were made again unchecked too.
 
 In the simulator, a third of the graphs now have a node that passes for a plugin's.
 
+**What failed.** The simulator found two mistakes in the first version. A trial that came to lost input waited there for good, if later rounds were wanted too (`ATrialEndsWhereItsInputIsLost`).
+And an agent crashed, since a new cell freed the trials that an older one's check referred to.
+
 **Not chosen.**
 
 | option | why not |

@@ -4,8 +4,7 @@ namespace tidelock {
 namespace {
 
 constexpr Round kLongestTrial = Round{1} << 20;
-// An abandoned tail's ceiling may be far off, but what it saved unseen is a moment's worth. New output waits for this.
-constexpr Duration kTrialOfATail = 1s;
+constexpr Duration kTrialPeriod = 1s;
 
 Rounds rounds_of(const ReplayCheck::Prints::value_type& prints) {
   return {prints.first, prints.first + prints.second.size()};
@@ -107,8 +106,16 @@ void ReplayCheck::note_shelves(std::vector<Shelf> shelves) {
 
 void ReplayCheck::begin_trial() {
   trial_first_ = next_;
-  if (next_ < sealed_end_) return void(end_ = std::min(end_, sealed_end_));
-  loop_.after(kTrialOfATail, life_.guard([this] { end_trial(); }));
+  if (next_ < sealed_end_) end_ = std::min(end_, sealed_end_);
+  watch_trial();
+}
+
+// An abandoned tail's ceiling may be far off, but what it saved unseen is a moment's worth. Any other trial ends early
+// only if it stands, as at input that is lost.
+void ReplayCheck::watch_trial() {
+  loop_.after(kTrialPeriod, life_.guard([this, before = next_] {
+    trial_first_ >= sealed_end_ || next_ == before ? end_trial() : watch_trial();
+  }));
 }
 
 void ReplayCheck::end_trial() {

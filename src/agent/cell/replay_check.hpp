@@ -44,6 +44,7 @@ class ReplayCheck {
   bool ask_for(StretchId id);
   void take(const SnapshotOrder& order, const std::optional<std::vector<Snapshot>>& records);
   void begin_trial();
+  void watch_trial();
   void end_trial();
 
   Loop& loop_;

@@ -167,7 +167,9 @@ bool Runner::can_begin(const Cell& cell) const {
 void Runner::begin_checks(Cell& cell, const Wiring& wiring) {
   cell.checks.clear();
   const CheckedRounds checked = rounds_to_check(plan_, *graph_);
-  std::erase_if(trials_, [&](const auto& trial) { return !checked.contains(trial.first); });
+  for (auto& [log, prints] : trials_) {
+    if (!checked.contains(log)) prints.clear();  // The entry stays, since an older cell's check may refer to it.
+  }
   for (const auto& [log, rounds] : checked) {
     if (!wiring.logs.contains(log)) continue;
     const NodeId node = graph_->log(log).node;
