@@ -1,13 +1,25 @@
 # 795: While old output is computed again, no new output is
 
-**Open.** Every copy of some old output is lost: the run goes back to the checkpoint before it, and new output waits until the replay has caught up; feeds go on, and nothing is lost. Mend disks as status names them, so that no round loses all three copies.
+Every copy of some old output was lost. The run went back to the checkpoint before it, mostly round 0, and new output waited until the replay had caught up.
 
-That falls short of B15, and is what is left of W12.
+**Promise.** B15: what can be computed again is done without, and not waited for.
 
-**Cause.** A run has one set of nodes, and so is at one round at a time.
+**Cause.** A run has one set of nodes, and so is at one round at a time. The old rounds always came first.
 
-**What was tried.** Nothing was built. It would take a second set of nodes that writes into the first one's logs, which a replay cannot do.
+**Fix.** Old and new output take turns (`coordinator/nodes/mending_turns`).
 
-**Test.** `tests/system/logs/new_output_goes_on_while_old_is_recomputed.py`, which is expected to fail.
+- The replay gets 2 s, and longer only while no new round could be made. It begins at the last record before the first round that is still missing.
+- The graph then goes back to its latest checkpoint, until it has made what was waiting. That lasts at least 2 s, and at most eight turns of the replay, or a run with no schedule would never be mended.
+- A turn that mends nothing is doubled, and one that does is halved. So a graph that is slow to start, or to reach its next record, still gets there.
+
+In the simulator, with a replay of 20 s, new output stood for 19.8 s at a time. It now stands for under 3.
+
+The same test showed a second cause of waiting. The plan lists the missing rounds, and so changed at every step of the replay, and a new client could not load it in a second. That list is now shortened ten times a second at most.
+
+**Not chosen.** A second set of nodes would hold nothing up. But machines that are sized for one have neither the memory nor the network for two.
+
+**Cost.** Mending takes at least twice as long beside a live run, and each turn rewinds every node. New output still comes in bursts, a turn apart. Where records are minutes apart, so may the turns be.
+
+**Tests.** `tests/sim/logs/mending_in_turns_test.cpp`, and `tests/system/logs/new_output_goes_on_while_old_is_recomputed.py`.
 
 **Found by** the list of promises, as the known limit W12.

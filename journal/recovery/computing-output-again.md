@@ -21,7 +21,7 @@ no second replay. The other holders fetch them as they would any missing round.
 
 A second set of nodes beside the live ones would not hold up new output. But it is a second placement, with its own failures, on machines that are sized for one.
 A rewind was there already, so the run goes back to the last checkpoint before the hole, and leaps to its latest when the hole is filled.
-Without `--retain` that start is round 0, and new output waits for as long as the replay takes. That is the price.
+At first new output waited for as long as the replay took. Since [bug 795](../bugs/795-old-output-holds-up-new.md) the two take turns.
 
 Two rules keep the cure from being worse than the loss:
 

@@ -319,7 +319,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
     const auto is_ahead = [&](LogId log) {
       return shape_.round_at(graph_->log(log).node, cut) <= plan.logs[log].recompute.next(0);
     };
-    if (std::ranges::all_of(part.logs, is_ahead)) part.best_start = cut;
+    if (mends_ && std::ranges::all_of(part.logs, is_ahead)) part.best_start = cut;
   }
 }
 

@@ -24,6 +24,8 @@ class CutKeeper {
 
   // That of a re-run is no longer held for it once it has ended.
   void set_has_input(bool has_input) { has_input_ = has_input; }
+  // See coordinator/nodes/mending_turns.hpp.
+  void set_mends(bool mends) { mends_ = mends; }
   // It can also start from some of its `records` of stretches. A re-run can start from its source's too, and from the
   // `lender`'s retained cuts.
   void update(const Plan& plan, const RunReports& reports, const Progress& progress,
@@ -36,7 +38,7 @@ class CutKeeper {
   bool would_be_usable(PartId part, const Plan& plan, const std::function<Round(LogId)>& saved) const;
   // All of them in order, and those of its pins.
   const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
-  // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
+  // The one that a rewind goes to: the latest, or while it mends, the latest before all that is to be computed again.
   std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
   // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
@@ -155,6 +157,7 @@ class CutKeeper {
   std::size_t enough_ = 2;  // Copies of a snapshot.
   std::size_t in_memory_ = 2;
   bool has_input_ = true;
+  bool mends_ = true;
   bool wants_rewind_ = false;
   bool lacks_snapshots_ = false;
   // By keeper, cut, source, whether that lends them, and medium.

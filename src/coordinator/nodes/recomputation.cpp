@@ -7,6 +7,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kLeastPatience = 3s;
+constexpr Duration kShorteningPeriod = 100ms;  // A new client cannot load a plan that changes at every step.
 constexpr Duration kRestartPause =
     1s;  // The scrub finds damage a little at a time, and each find would begin the replay anew.
 
@@ -99,6 +100,31 @@ bool gives_other_bytes(const Plan& plan) {
   return plan.failed() && plan.failure.find(" is not deterministic") != std::string::npos;
 }
 
+// Of the outputs whose nodes have to go back for old rounds: how far they could be by now.
+MendingTurns::Outputs held_up_outputs(const Plan& plan, const RunReports& reports, const Recomputation::Facts& facts) {
+  const Graph& graph = facts.graph;
+  const CutShape& shape = facts.cuts.shape();
+  std::set<PartId> going_back;
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    const NodeId node = graph.log(log).node;
+    const std::optional<Round> latest = facts.cuts.usable(shape.part[node]);
+    if (latest && plan.logs[log].recompute.next(0) < shape.round_at(node, *latest)) going_back.insert(shape.part[node]);
+  }
+  std::vector<RoundSet> gaps = missing_input(plan, graph, reports.lenient(), facts.progress);
+  for (LogId feed = 0; feed < gaps.size(); ++feed) gaps[feed].add({facts.progress.committed(feed), kForever});
+  auto due = static_cast<double>(plan.options.rounds);
+  if (plan.options.clock.rate > 0 && facts.schedule_age)
+    due = std::clamp(to_seconds(*facts.schedule_age) * plan.options.clock.rate, 0.0, due);
+  MendingTurns::Outputs outputs;
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    const NodeId node = graph.log(log).node;
+    if (!going_back.contains(shape.part[node])) continue;
+    const Rounds reach = reach_of(plan, graph, facts.cuts, gaps, node, *facts.cuts.usable(shape.part[node]));
+    outputs[log] = {facts.progress.committed(log), std::min(reach.end, static_cast<Round>(due))};
+  }
+  return outputs;
+}
+
 bool feeds_are_known(const Plan& plan) {
   return std::ranges::all_of(plan.logs, [](const LogLayout& log) {
     return !log.is_feed || log.tail.is_final() || log.tail.state == TailState::open;
@@ -137,18 +163,22 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
       within_reach.add(reach_from(cut));
       if (cuts.shape().round_at(node, cut) <= missing.next(0)) from = cut;
     }
-    const RoundSet wanted = overdue(plan, log, missing, reports, from).within(within_reach);
+    RoundSet wanted = overdue(plan, log, missing, reports, from).within(within_reach);
+    if (wanted != layout.recompute && !wanted.empty() && wanted == missing && layout.recompute.covers(wanted)) {
+      const bool is_time = loop_.now() >= shorten_at_[log];
+      is_time ? void(shorten_at_[log] = loop_.now() + kShorteningPeriod) : void(wanted = layout.recompute);
+    }
     if (wanted != layout.recompute) {
       const bool has_grown = !layout.recompute.covers(wanted);
       const bool may_leap = wanted.empty() && cuts.usable(part) > progress.nodes[node].round;
       changed.insert(part);
       if (has_grown) outdated_ = plan.generation;
-      if ((layout.recompute.empty() && has_grown) || may_leap) plan.halt();
+      if ((layout.recompute.empty() && has_grown && mends(plan)) || may_leap) plan.halt();
     }
     if (!wanted.empty() && (plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0))))
       astray.insert(part);
     // Also if it is another output that has changed, and has kept the part at this cut so far.
-    if (changed.contains(part) && astray.contains(part)) plan.halt();
+    if (changed.contains(part) && astray.contains(part) && mends(plan)) plan.halt();
     layout.recompute = wanted;
     for (const Rounds run : wanted.runs()) layout.lost.remove(run), layout.suspect.remove(run);
     if (!plan.ended()) continue;
@@ -161,8 +191,17 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
     if (owed_end > std::exchange(layout.owed_end, owed_end)) plan.halt();
   }
+  take_turns(plan, reports, facts);
   // At every step until the generation is over, since this plan may never be written.
-  if (outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_) plan.halt();
+  if (outdated_ == plan.generation && recomputes(plan) && mends(plan) && loop_.now() >= restart_at_) plan.halt();
+}
+
+void Recomputation::take_turns(Plan& plan, const RunReports& reports, const Facts& facts) {
+  Round missing = 0;
+  for (const LogLayout& log : plan.logs) missing += log.recompute.count();
+  if (missing == 0 || plan.ended() || !plan.computes()) return void(turns_ = {});
+  if (turns_.update(loop_.now(), missing, held_up_outputs(plan, reports, facts))) turned_in_ = plan.generation;
+  if (turned_in_ >= plan.generation) plan.halt();
 }
 
 bool Recomputation::may_replay(const Plan& plan) const {

@@ -70,6 +70,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   stretches_.update(plan, *graph_, reports);
   follow_lenders(plan, *graph_, ties);
   cuts_.set_has_input(has_input(plan, ties));
+  cuts_.set_mends(recomputation_.mends(plan));
   cuts_.update(plan, reports, progress_, stretches_.shelves(), ties.cuts,
                ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
@@ -99,7 +100,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
   if (plan.generation != generation) note_compared(plan, progress_);
   if (!plan.unproven || may_be_mended(plan, *graph_, reports))
-    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, stretches_});
+    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, stretches_, schedule_age});
   if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() || plan.unproven ? reports.all_in()

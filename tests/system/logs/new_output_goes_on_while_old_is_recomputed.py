@@ -4,7 +4,6 @@
 Every copy of an output's first rounds is lost, and they are computed again. Meanwhile no new round is, though its input and the latest checkpoint are there.
 The stage is slow for as long as a file exists, and then only in its first rounds, so that the replay lasts."""
 # Bug: 795
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
