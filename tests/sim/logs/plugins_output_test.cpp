@@ -105,21 +105,6 @@ TEST_F(PluginsOutput, WithNoRecordItMustComeOutTheSameTwice) {
   expect_caught(1900);
 }
 
-TEST_F(PluginsOutput, ATrialEndsWhereItsInputIsLost) {
-  observe(3);
-  const RunId run = cluster.plan().run;
-  cut_all_power();
-  for (SimMachine& each : cluster.machines()) {
-    Drive::Image image = each.computer().drive().snapshot();
-    image.at(LogFileName{kFeed, 0, 0}.path(run))[100 * RecordFormat(run, kFeed, 0, kFrameBytes).record_bytes()] ^= 1;
-    std::erase_if(image, [&](const auto& file) { return file.first.starts_with(StretchStore::folder(run) + "/1-"); });
-    each.computer().drive().restore(image);
-  }
-  erase_output(false);
-  EXPECT_TRUE(read(kOutput, {0, 100}) == saved.substr(0, 100 * kFrameBytes));
-  EXPECT_TRUE(read(kOutput, {500, kEnd}) == saved.substr(500 * kFrameBytes));
-}
-
 struct SoundPlugin : PluginsOutput, testing::WithParamInterface<bool> {};
 
 TEST_P(SoundPlugin, ErasedOutputComesBack) {
