@@ -55,6 +55,23 @@ Round Controller::pace() const {
   return slowest.value_or(progress_.filtered);
 }
 
+// The control feed leads only the slowest antenna, which may have died a while ago. The median one says how far the
+// sampling has got. If none lags behind that, it is 0.
+Round Controller::present() const {
+  std::vector<Round> rounds;
+  Round slowest = kForever;
+  for (const Input& input : correlator_.inputs) {
+    const auto acked = progress_.acked.find(input.name);
+    if (acked == progress_.acked.end()) continue;
+    slowest = std::min(slowest, acked->second);
+    if (!missing_.contains(input.name)) rounds.push_back(acked->second);
+  }
+  std::ranges::sort(rounds);
+  if (rounds.empty() || rounds[rounds.size() / 2] == slowest) return 0;
+  const auto lead = static_cast<Round>(correlator_.lead_s / correlator_.round_seconds());
+  return std::min(rounds[rounds.size() / 2] + lead, progress_.rounds - 1);
+}
+
 // How far beyond the control feed's last known end to put an order. It costs the order time, so it is a last resort.
 Round Controller::leap() const {
   constexpr unsigned kPlainTries = 4;
@@ -85,7 +102,12 @@ void Controller::send_orders() {
   if (control_->refused_at()) return;
   push_idle(*control_, first_carrier_);
   for (Unconfirmed& order : unconfirmed_) {
-    if (order.carrier || control_->room() == 0) continue;
+    if (order.carrier) continue;
+    if (order.completes && order.completes->is_for_now) {
+      if (!order.due) order.due = present();
+      push_idle(*control_, *order.due);
+    }
+    if (control_->room() == 0) return;
     order.carrier = control_->end();
     control_->push(Buffer::copy_of(order.frame));
   }

@@ -31,9 +31,11 @@ class Controller {
     ControlFrame frame;
     std::optional<Order> completes;
     std::optional<Round> carrier;  // The control feed's round, once it has been sent.
+    std::optional<Round> due;      // What `now` came to.
   };
 
   Round pace() const;
+  Round present() const;
   Round leap() const;
   void confirm_orders();
   void send_orders();

@@ -106,6 +106,7 @@ Order parse_gains_order(Words words, const Correlator& correlator, const Order::
 Order parse_schedule_change(Words words, const Correlator& correlator) {
   const bool now = words[1] == "now";
   Order order = {.from = now ? 0 : correlator.clock().round_at(words[1]), .step = correlator.integration_rounds};
+  order.is_for_now = now;
   ScheduleChange change = {ScheduleChange::kTag, ScheduleChange::kCancel, {.from = order.from}};
   if (words[0] == "cancel") {
     expect(words.size() == 2, "'cancel' takes a time");

@@ -32,6 +32,7 @@ struct Order {
   std::vector<ControlFrame> frames;
   std::string effect;  // Of those, in words.
   Round step = 1;      // They take effect only in a round that is a multiple of this.
+  bool is_for_now = false;
   std::optional<Scan> scan;
 };
 

@@ -4,7 +4,6 @@
 One antenna of three dies. Five seconds later the operator gives `scan now`. What the others had logged before that was
 sampled on the old field, and must not be given to the new one. With --control no antenna dies."""
 # Bug: 1628
-# Open: always
 import sys
 import threading
 import time
