@@ -1,14 +1,19 @@
-# 1386: three small errors are neither right nor flagged
+# 1386: small errors were neither right nor flagged
 
-**Open.** Each was known as the cost of an earlier decision.
+**How it showed.** Each was known as the cost of an earlier decision.
 
-| error | cause | what was considered |
+| error | cause | fix |
 |---|---|---|
-| Clipping below the threshold for flags lowers the flux: by up to 3% with 8 bits, and 5% with 4 ([256](256-clipped-4-bit-samples.md)). | A clipped value adds nothing to a weak source's correlation. | A lower threshold flags a 4-bit digitiser that is set well. To correct the flux takes a model of the voltages' distribution, which interference breaks. While the level is steady, calibration takes the loss out as a gain. |
-| A carrier passes the kurtosis test for some cells after it comes on. | A window that is half full of it has the kurtosis of noise. | Only later cells can show it. To hold 15 back changes the lag of every stage behind the filter banks. |
-| A weighted mean of integrations of `n` spectra is low by 2/`n`. | [The weights](../observatory/weights-and-feed-angles.md) come from the same samples as the values. | Weights from the integration before would depend on where the reading began, and be wrong for a burst. Those from nearby channels are wrong at every line. |
+| With 8 bits, clipping below the threshold for flags lowered the flux by up to 3%. | A clipped value adds nothing to a weak source's correlation. | The filter bank divides its gains by the share of the values that were not clipped. With 1 in 100 clipped, the flux is 0.997 of the true one. |
+| A carrier passed the kurtosis test for some cells after it came on. | A window that is half full of it has the kurtosis of noise. | The last 64 and the last 128 spectra are also tested, for a carrier only. Plain noise still loses 0.05%. |
 
-None of these was built.
+**Wrong guesses.** We had thought that to make up for clipping takes a model of the voltages. It does not: a Gaussian source's correlation is multiplied by the mean slope of the digitiser, whatever else that hears.
+We had thought that only later cells could show a new carrier. But its first few look like a burst, and after those a short window is full of it.
+
+**Cost.** Both change the bits, so they are parameters, `restore_clipped` and `short_windows`, which `correlator` writes. A graph file that lacks them gives what it did.
+The flagger adds up eight more cells for each one.
+
+**What remains.** A carrier of under three times the noise takes more spectra to tell from it, and passes until then. Slight clipping of [4 bits](256-clipped-4-bit-samples.md) is not made up for, and [a weighted mean is low](1393-weighted-mean-is-low.md).
 
 **Test.** `radio/tests/system/correlator/small_errors_are_flagged.py`.
 

@@ -109,6 +109,7 @@ class Writer {
         shared.latitude_deg, shared.longitude_deg, shared.height_m, shared.start, shared.frequency_hz,
         shared.bandwidth_hz, design_.integration, shared.dut1_s, fmt::join(shared.polar_motion_arcsec, ", "),
         to_parameter(design_.scans), table_of(shared.ephemeris, kEphemerisColumns));
+    text += "restore_clipped = true\n";
     if (transform_.cell_rounds() > 1) text += fmt::format("cell_rounds = {}\n", transform_.cell_rounds());
     if (transform_.is_zoom()) text += fmt::format("zoom = [{}, {}]\n", transform_.first_kept, transform_.kept);
     if (design_.simulated)
@@ -120,7 +121,8 @@ class Writer {
     if (design_.begins != 0) text += fmt::format("begins = {}\n", design_.begins);
     if (design_.gain_channels != 0) text += fmt::format("gain_channels = {}\n", design_.gain_channels);
     if (design_.kurtosis_sigmas != 0)
-      text += fmt::format("kurtosis = {}\nline_blocks = {}\n", design_.kurtosis_sigmas, line_blocks());
+      text += fmt::format("kurtosis = {}\nline_blocks = {}\nshort_windows = true\n", design_.kurtosis_sigmas,
+                          line_blocks());
     return design_.beams.empty() ? text : text + beams_head();
   }
 

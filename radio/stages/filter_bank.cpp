@@ -10,7 +10,7 @@
 //           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
 //           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
 //           than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `line_blocks`: see
-//           line_finder.hpp
+//           line_finder.hpp; `short_windows`: see kurtosis.hpp; `restore_clipped`: see polyphase.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -109,7 +109,7 @@ class FilterBank : public Stage {
         scatter_(setup, zoom_.count),
         gains_(kAimsAtOnce * zoom_.count),
         cells_(cell_rounds_ > 1 ? divide_up(zoom_.count, cell_rounds_) * cell_rounds_ : rounds_at_once() * zoom_.count),
-        polyphase_(channels_, setup.get("taps"), setup.get<bool>("real")),
+        polyphase_(channels_, setup.get("taps"), setup.get<bool>("real"), value_or(setup, "restore_clipped", false)),
         unwrapped_(polyphase_.span() + kLineParts),
         kept_{channels_, zoom_.first, static_cast<std::size_t>(setup.get("taps")), setup.get<bool>("real")},
         calibration_(static_cast<std::uint16_t>(known_as(setup)), order_grid(setup).channels,
@@ -118,7 +118,7 @@ class FilterBank : public Stage {
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
     if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0)
-      flagger_.emplace(zoom_.count, sigmas, line_blocks(setup));
+      flagger_.emplace(zoom_.count, sigmas, line_blocks(setup), value_or(setup, "short_windows", false));
     Calibration own(0, gain_channels(setup));
     for (const Correction& correction : initial_corrections(setup))
       (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
@@ -407,6 +407,10 @@ StageType filter_bank_type() {
       // and a bright pulse. Turn it on at a site with interference. See journal/observatory/spectral-kurtosis.md.
       {"kurtosis", Kind::real, 0.0},
       {"line_blocks", Kind::integer, 0, 0, LineFinder::kMostBlocks},
+      // These two gain a carrier's first cells, and up to 3% of the flux. They are off so that a graph file keeps its
+      // bits, and `correlator` always turns them on. See journal/bugs/1386-small-errors-of-the-science.md.
+      {"short_windows", Kind::boolean, false},
+      {"restore_clipped", Kind::boolean, false},
       {"max_delay", Kind::integer, 1024, 0, 1 << 26},
       {"gain", Kind::real, 1.0},
       {"phase", Kind::real, 0.0},

@@ -14,8 +14,9 @@ class KurtosisFlagger {
   static constexpr std::size_t kWindowCells = 16;
 
   // Noise is flagged about as often as a normal variable is `sigmas` from its mean. With `line_blocks` for a
-  // LineFinder, a channel that has a line is flagged only for a strong burst.
-  KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks);
+  // LineFinder, a channel that has a line is flagged only for a strong burst. A window that a carrier half fills looks
+  // like noise, so with `short_windows` it also looks for one in the last quarter and the last half.
+  KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, bool short_windows);
   static std::size_t cells_remembered(std::size_t line_blocks) {
     return kWindowCells + line_blocks * LineFinder::kBlockCells;
   }
@@ -36,10 +37,13 @@ class KurtosisFlagger {
   struct Limits {
     double least = 0;
     double most = 0;
+    double least_if_short = 0;
   };
 
   static Moments moments_of(const Cell& cell);
+  bool ends_with_a_carrier(std::uint64_t cell, std::size_t channel) const;
 
+  bool short_windows_;
   std::vector<Limits> limits_;   // By count: of squares / sum^2.
   std::vector<Moments> window_;  // [kWindowCells][channels]
   std::vector<Moments> totals_;

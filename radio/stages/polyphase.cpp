@@ -9,6 +9,7 @@
 namespace tidelock::radio {
 namespace {
 
+constexpr double kMostClipped = 1.0 / 64;
 constexpr std::size_t kPointsATap = 64;  // For working out losses.
 
 std::vector<double> windowed_sinc(std::size_t length, std::size_t taps, double energy, double shift = 0) {
@@ -31,8 +32,7 @@ bool any_flagged(std::span<const Sample> samples) {
 }
 
 // Clipping spreads a strong signal across the band, and lowers every other by the share of the values that it clips.
-bool overloaded(std::span<const Sample> samples) {
-  constexpr std::size_t kOneIn = 64;
+double clipped_share(std::span<const Sample> samples) {
   constexpr std::size_t kBlock = 64;  // Few enough to count in bytes, so that the loop is vectorised well.
   const auto at_limit = [](std::uint8_t part) { return static_cast<std::uint8_t>(part - 127) < 3; };
   std::size_t clipped = 0;
@@ -43,9 +43,9 @@ bool overloaded(std::span<const Sample> samples) {
     }
     clipped += count;
   }
-  if (clipped * kOneIn <= 2 * samples.size()) return false;
-  const std::size_t flagged = std::ranges::count(samples, kFlagged);
-  return (clipped - 2 * flagged) * kOneIn > 2 * (samples.size() - flagged);
+  const std::size_t flagged = any_flagged(samples) ? std::ranges::count(samples, kFlagged) : 0;
+  return static_cast<double>(clipped - 2 * flagged) /
+         static_cast<double>(2 * std::max<std::size_t>(samples.size() - flagged, 1));
 }
 
 }  // namespace
@@ -83,10 +83,11 @@ double noise_bandwidth(std::size_t taps) {
   return 1 / variance;
 }
 
-Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
+Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real, bool restores_clipped)
     : channels_(channels),
       taps_(taps),
       real_(real),
+      restores_clipped_(restores_clipped),
       plan_(channels, kernels_.largest_radix),
       window_(divide_up(2 * channels, kLineParts) * taps),
       scratch_(plan_.exits.back() + 1) {
@@ -109,11 +110,20 @@ void Polyphase::channelise(std::span<const Sample> samples, std::size_t first, s
                            const FringeTurns* fringe, std::span<Cell> cells,
                            std::span<const std::byte* const> upcoming) {
   const bool is_doubtful = kernels_.reaches_limits(samples);  // First, since it brings them into the cache in order.
+  const double clipped = is_doubtful ? clipped_share(samples) : 0;
+  if (restores_clipped_ && clipped > 0 && clipped <= kMostClipped) {
+    const auto by = static_cast<float>(1 / (1 - clipped));
+    raised_gains_.resize(gains.size());
+    std::ranges::transform(gains, raised_gains_.begin(), [&](Complex gain) {
+      return Complex{gain.re * by, gain.im * by};
+    });
+    gains = raised_gains_;
+  }
   kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), plan_.passes, plan_.entries.data(),
                        plan_.exits.data(), plan_.half_turn.data(), scratch_.data(), first, gains.data(), fringe, cells,
                        upcoming});
   if (!is_doubtful) return;
-  if (overloaded(samples)) {
+  if (clipped > kMostClipped) {
     for (Cell& cell : cells) cell.fill(kSaturated);
   }
   if (any_flagged(samples)) spread_flags(samples, cells);

@@ -16,7 +16,7 @@ double noise_bandwidth(std::size_t taps);
 
 class Polyphase {
  public:
-  Polyphase(std::size_t channels, std::size_t taps, bool real);
+  Polyphase(std::size_t channels, std::size_t taps, bool real, bool restores_clipped = false);
 
   // How many samples a cell's spectra are made from. Cells overlap by all but one tap.
   std::size_t span() const { return (taps_ - 1 + kSpectraPerRound) * channels_; }
@@ -27,6 +27,7 @@ class Polyphase {
   void shift_window(double samples);
 
   // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
+  // If it clipped fewer values than that takes, `restores_clipped` makes up for the flux that those cost.
   // It makes a cell for each channel from `first` on. After the samples there are kLineParts more that can be read.
   void channelise(std::span<const Sample> samples, std::size_t first, std::span<const Complex> gains,
                   const FringeTurns* fringe, std::span<Cell> cells, std::span<const std::byte* const> upcoming = {});
@@ -38,9 +39,11 @@ class Polyphase {
   std::size_t channels_;
   std::size_t taps_;
   bool real_;
+  bool restores_clipped_;
   FftPlan plan_;
   std::vector<WindowLine> window_;
   std::vector<PointScratch> scratch_;
+  std::vector<Complex> raised_gains_;
 };
 
 }  // namespace tidelock::radio

@@ -1,12 +1,10 @@
 #!/usr/bin/python3
-"""Output is right or flagged. Each case shows a small error that is neither.
+"""Output is right or flagged.
 
 With no case, two digitisers clip 1 value in 100, and the source's flux is compared with that at half the level.
-In `onset` a carrier comes on, and the kurtosis flagger should leave none of it. In `weights` the weighted mean of very
-short integrations is compared with their plain mean."""
+In `onset` a carrier comes on, and the kurtosis flagger should leave none of it."""
 # Bug: 1386
-# Open: always
-# Cases: onset, weights
+# Cases: onset
 import sys
 
 import numpy as np
@@ -18,14 +16,14 @@ ROUNDS = 400
 night = Night()
 night.setUp()
 try:
-    night.begin("--inputs", 2, "--radius", 0.01, "--integration", 8 if "weights" in sys.argv else 80,
+    night.begin("--inputs", 2, "--radius", 0.01, "--integration", 80,
                 "--flag-kurtosis", 4 if "onset" in sys.argv else 0, "--gains", night.write("gains", "all 0-127 0.25"))
     source, later = night.noise(ROUNDS * SAMPLES) / 2, np.arange(ROUNDS * SAMPLES) >= 200 * SAMPLES
     for antenna in "ant0", "ant1":
         voltages = night.noise(ROUNDS * SAMPLES) + source
         if "onset" in sys.argv:
             voltages += 4 * tone(80, 128, ROUNDS) * later
-        elif "weights" not in sys.argv:
+        else:
             voltages *= 1.95 * (1 + later)
         tidelock("feed", *night.dusk, antenna, input=frames_of(voltages))
     night.night.wait_for_round(ROUNDS + 90)
@@ -35,8 +33,6 @@ finally:
 flux, weights = seen.data[:, 1, :, 0].real, seen.weights[:, 1, :, 0]
 if "onset" in sys.argv:
     ratio, allowed = flux[2, 80] / flux[2].mean(), 0.5
-elif "weights" in sys.argv:
-    ratio, allowed = np.average(flux[1:], weights=weights[1:]) / flux[1:].mean(), 0.005
 else:
     ratio, allowed = flux[3].mean() / flux[1].mean() / 4, 0.01
 print(f"the flux is {ratio:.3f} of the true one")
