@@ -17,6 +17,7 @@
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/layout_file.hpp"
 #include "radio/correlator/recording.hpp"
+#include "radio/correlator/table.hpp"
 #include "radio/correlator/utc.hpp"
 
 namespace tidelock::cli {
@@ -64,6 +65,8 @@ void plan_array(const Options& options, radio::Design& design) {
                              : radio::parse_layout(read_file(options.layout), options.layout, site, options.frame);
   design.layout = file.antennas;
   if (design.telescope.empty()) design.telescope = file.telescope;
+  radio::insist(file.site || options.simulate || design.telescope.empty() || radio::title_of(design.telescope) == "mwa",
+                fmt::format("say where {} is, with --site LAT,LON,HEIGHT; the default is the MWA's", design.telescope));
   design.dishes_m = options.dish_m || file.dishes_m.empty() ? std::vector{options.dish_m.value_or(1)} : file.dishes_m;
   radio::Observation& observation = design.observation;
   if (!options.start.empty()) observation.start = radio::parse_utc(options.start);

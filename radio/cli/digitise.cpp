@@ -110,7 +110,8 @@ Action define(CLI::App& app) {
       ->transform(station_letters());
   app.add_option("--thread", options->stream.options.choice.thread, "For VDIF")->check(CLI::Range(0, 1023));
   app.add_option("--polarisation", options->meerkat.polarisation, "For SPEAD")->check(CLI::Range(0, 1));
-  app.add_option("--sample-rate", options->stream.options.sample_rate, "By default, the correlator's");
+  app.add_option("--sample-rate", options->stream.options.sample_rate, "By default, the correlator's")
+      ->transform(as_whole_hertz());
   app.add_option("--start", options->stream.start,
                  "When round 0 was sampled, in UTC; by default, the correlator's start");
   app.add_option("--rate", options->rate, "The most rounds a second; by default, real time")

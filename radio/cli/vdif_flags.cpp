@@ -8,6 +8,17 @@
 
 namespace tidelock::cli {
 
+CLI::Validator as_whole_hertz() {
+  const auto rewrite = [](std::string& text) {
+    double hertz = 0;
+    if (!CLI::detail::lexical_cast(text, hertz) || hertz < 0 || hertz > 1e15 || hertz != std::floor(hertz))
+      return text + " is no whole number of samples a second";
+    text = std::to_string(std::llround(hertz));
+    return std::string();
+  };
+  return {rewrite, ""};
+}
+
 std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
   return {
       app.add_option("--thread", options.choice.thread, "The VDIF thread to take")->capture_default_str(),
@@ -20,7 +31,8 @@ std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
           ->check(CLI::IsMember({"upper", "lower"}).description("")),
       app.add_flag("--ignore-extended", options.choice.ignore_extended,
                    "The extended headers are wrong; do not read them"),
-      app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
+      app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's")
+          ->transform(as_whole_hertz()),
       app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
       app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")
           ->check(is_round()),

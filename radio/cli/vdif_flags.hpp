@@ -7,6 +7,9 @@
 
 namespace tidelock::cli {
 
+// Takes a whole number that is written as a frequency is, such as 2.048e6.
+CLI::Validator as_whole_hertz();
+
 // Must stay where it is from add_to() until the options are parsed.
 struct VdifFlags {
   radio::VdifOptions options;

@@ -69,8 +69,9 @@ bool write_all(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
 }
 
 bool write_all(int stream, const Buffers& bytes) {
-  return write_in_parts(
-      bytes, [&](const iovec* parts, int count) { return TEMP_FAILURE_RETRY(writev(stream, parts, count)); });
+  return write_in_parts(bytes, [&](const iovec* parts, int count) {
+    return when_writable(stream, [&] { return writev(stream, parts, count); });
+  });
 }
 
 }  // namespace tidelock

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -62,10 +63,18 @@ inline Pipe make_pipe() {
   return {Fd(ends[0]), Fd(ends[1])};
 }
 
+// Whoever shares a pipe or a terminal may have made it non-blocking.
+ssize_t when_writable(int fd, auto write_some) {
+  for (pollfd stream = {fd, POLLOUT, 0};; poll(&stream, 1, -1)) {
+    const ssize_t written = write_some();
+    if (written >= 0 || (errno != EAGAIN && errno != EINTR)) return written;
+  }
+}
+
 // Throws Failure.
 inline void write_fully(int fd, ByteView bytes) {
   while (!bytes.empty()) {
-    bytes = bytes.subspan(or_fail(TEMP_FAILURE_RETRY(write(fd, bytes.data(), bytes.size())), "write"));
+    bytes = bytes.subspan(or_fail(when_writable(fd, [&] { return write(fd, bytes.data(), bytes.size()); }), "write"));
   }
 }
 

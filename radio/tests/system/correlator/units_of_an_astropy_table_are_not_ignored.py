@@ -2,7 +2,6 @@
 """A schedule in radians and a layout in kilometres, as astropy saves them (ECSV), must not give the graph that the same
 numbers do as degrees and metres. With --control the units are in the header instead."""
 # Bug: 1637
-# Open: always
 import sys
 
 from support.lab import Lab, ok, tl
