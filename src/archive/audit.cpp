@@ -256,7 +256,8 @@ Verdict audit(const Archive& archive, const Checkpoint& start, Rounds span, Save
   Found first;
   for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
     const LogSpec& output = graph.log(log);
-    const Rounds rounds{shape.round_at(output.node, start.cuts.at(shape.part[output.node])), end};
+    const Round cut = start.cuts.at(shape.part[output.node]);
+    const Rounds rounds{std::max(shape.round_at(output.node, cut), archive.manifest().late.from), end};
     if (const Round saved = replay.end(log, end); saved < end) {
       throw Failure(fmt::format("output {} has saved only {} rounds of {}", output.name, saved, end));
     }

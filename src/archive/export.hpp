@@ -52,9 +52,6 @@ struct ExportPlan {
   std::vector<Piece> pieces() const;
 };
 
-// By part: the first cut, from `floor` on, that the logs allow and at which the run should have kept a checkpoint.
-std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor);
-
 // Chooses the rounds, and writes the checkpoint that they start from. They end where the shortest output does, unless
 // the span ends sooner, and start no earlier than `floor`. Throws Failure, or BadInput if the run does not have the
 // span.

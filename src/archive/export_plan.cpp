@@ -10,6 +10,32 @@
 namespace tidelock::archive {
 namespace {
 
+// By part: the first cut, from `floor` on, that the logs allow and at which the run should have kept a checkpoint.
+std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor) {
+  const CutShape shape = cut_shape(graph);
+  std::vector<Round> cuts = first_running_cuts(graph, shape, run.options.begins());
+  for (Round& cut : cuts) cut = std::max(cut, floor);
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    const RoundSet gone = run.logs[log].kept({0, kForever}).missing({0, kForever});
+    if (gone.empty()) continue;
+    const NodeId node = graph.log(log).node;
+    Round& cut = cuts[shape.part[node]];
+    cut = std::max({cut, Round{1}, gone.end() - std::min(gone.end(), shape.offset[node])});
+  }
+  const std::vector<Round> began = run.first_cuts();
+  const RoundSet wanted = run.stretches_wanted();
+  for (PartId part = 0; part < shape.parts; ++part) {
+    Round& cut = cuts[part];
+    if (part < began.size() && cut <= began[part]) {
+      cut = began[part];
+    } else if (cut > 0) {
+      const StretchId id = wanted.next((cut + run.stride - 1) / run.stride);
+      cut = id < kForever / run.stride ? id * run.stride : kForever;
+    }
+  }
+  return cuts;
+}
+
 class Planner {
  public:
   Planner(SavedObservation& observation, const Span& span, Round floor)
@@ -17,6 +43,7 @@ class Planner {
         graph_(observation.graph()),
         shape_(cut_shape(graph_)),
         running_(first_running_cuts(graph_, shape_, observation.plan().options.begins())),
+        late_(observation.plan().options.late_start()),
         span_(span),
         floor_(floor),
         end_(span.end) {}
@@ -25,6 +52,38 @@ class Planner {
     find_end();
     due_ = first_cuts_due(observation_.plan(), graph_, floor_);
     ExportPlan plan{observation_.plan().run, span_, end_};
+    const std::vector<Round> cuts = find_cuts();
+    write_checkpoint(files, cuts, snapshots_, plan.first);
+    for (LogId log = 0; log < graph_.log_count(); ++log) {
+      const LogSpec& spec = graph_.log(log);
+      plan.logs.push_back(Series::of(rounds_of(log, cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
+      plan.logs.back().stored = graph_.is_feed(log);
+    }
+    return plan;
+  }
+
+ private:
+  std::vector<Round> find_cuts() {
+    if (!can_start_new()) return find_checkpoints();
+    try {
+      if (span_.from) return find_checkpoints();
+    } catch (const Failure&) {  // The span begins before the first.
+    }
+    snapshots_.clear();
+    std::vector<Round> cuts(shape_.parts, late_.cut);
+    return cuts;
+  }
+
+  // Whether it began after round 0 with new stages, as a guest does, and the logs have all since.
+  bool can_start_new() const {
+    if (late_.from == 0 || !observation_.plan().first_cuts().empty() || floor_ > late_.cut) return false;
+    for (LogId log = 0; log < graph_.log_count(); ++log) {
+      if (!observation_.plan().logs[log].keeps(rounds_of(log, late_.cut))) return false;
+    }
+    return true;
+  }
+
+  std::vector<Round> find_checkpoints() {
     std::vector<Round> cuts(shape_.parts);
     std::set<PartId> saving;
     for (const LogSpec& output : graph_.outputs) saving.insert(shape_.part[output.node]);
@@ -39,16 +98,9 @@ class Planner {
                       "bring that back, or export with --from {}",
                       observation_.plan().name, first, away_, first));
     }
-    write_checkpoint(files, cuts, snapshots_, plan.first);
-    for (LogId log = 0; log < graph_.log_count(); ++log) {
-      const LogSpec& spec = graph_.log(log);
-      plan.logs.push_back(Series::of(rounds_of(log, cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
-      plan.logs.back().stored = graph_.is_feed(log);
-    }
-    return plan;
+    return cuts;
   }
 
- private:
   // Outputs first: a running observation's feeds can then only be longer than those need.
   void find_end() {
     if (graph_.outputs.empty()) throw Failure("the graph has no output, so there is nothing that a re-run could prove");
@@ -60,8 +112,10 @@ class Planner {
     furthest_ = furthest_rounds(graph_, feed_ends, end_);
     for (const LogSpec& output : graph_.outputs) end_ = std::min(end_, furthest_[output.node]);
     for (Round& round : furthest_) round = std::min(round, end_);
-    if (span_.from.value_or(0) >= end_)
-      throw BadInput(fmt::format("there is nothing to export from round {} up to {}", span_.from.value_or(0), end_));
+    const Round from = span_.from.value_or(late_.from);
+    if (from < late_.from)
+      throw BadInput(fmt::format("run {} begins at round {}", observation_.plan().name, late_.from));
+    if (from >= end_) throw BadInput(fmt::format("there is nothing to export from round {} up to {}", from, end_));
     if (span_.end != kForever && end_ < span_.end) {
       throw BadInput(fmt::format("run {} can be exported only up to round {}; give --to {}, or leave it out",
                                  observation_.plan().name, end_, end_));
@@ -70,7 +124,7 @@ class Planner {
 
   Rounds rounds_of(LogId log, Round cut) const {
     const NodeId node = graph_.log(log).node;
-    const Round first = shape_.round_at(node, cut);
+    const Round first = std::max(shape_.round_at(node, cut), graph_.is_feed(log) ? 0 : late_.from);
     const bool is_late = !graph_.is_feed(log) && with_late_outputs_.contains(shape_.part[node]);
     return {is_late ? std::max(first, observation_.plan().logs[log].trimmed) : first, furthest_[node]};
   }
@@ -160,6 +214,7 @@ class Planner {
   const Graph& graph_;
   CutShape shape_;
   std::vector<Round> running_;  // By part. An archive's stages all run from its first checkpoint on.
+  LateStart late_;
   Span span_;
   Round floor_;
   Round end_;
@@ -171,31 +226,6 @@ class Planner {
 };
 
 }  // namespace
-
-std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor) {
-  const CutShape shape = cut_shape(graph);
-  std::vector<Round> cuts = first_running_cuts(graph, shape, run.options.begins());
-  for (Round& cut : cuts) cut = std::max(cut, floor);
-  for (LogId log = 0; log < graph.log_count(); ++log) {
-    const RoundSet gone = run.logs[log].kept({0, kForever}).missing({0, kForever});
-    if (gone.empty()) continue;
-    const NodeId node = graph.log(log).node;
-    Round& cut = cuts[shape.part[node]];
-    cut = std::max({cut, Round{1}, gone.end() - std::min(gone.end(), shape.offset[node])});
-  }
-  const std::vector<Round> began = run.first_cuts();
-  const RoundSet wanted = run.stretches_wanted();
-  for (PartId part = 0; part < shape.parts; ++part) {
-    Round& cut = cuts[part];
-    if (part < began.size() && cut <= began[part]) {
-      cut = began[part];
-    } else if (cut > 0) {
-      const StretchId id = wanted.next((cut + run.stride - 1) / run.stride);
-      cut = id < kForever / run.stride ? id * run.stride : kForever;
-    }
-  }
-  return cuts;
-}
 
 ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
                        std::size_t piece_bytes) {

@@ -4,7 +4,19 @@
 
 #include <utility>
 
+#include "archive/records.hpp"
+
 namespace tidelock::archive {
+namespace {
+
+CutShape shape_for(const Checkpoint& checkpoint, const Graph& graph) {
+  CutShape shape = cut_shape(graph);
+  if (checkpoint.cuts.size() != shape.parts)
+    throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
+  return shape;
+}
+
+}  // namespace
 
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end) {
   std::vector<Round> ends(graph.nodes.size(), end);
@@ -17,6 +29,18 @@ std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>&
     }
   }
   return ends;
+}
+
+std::vector<Round> recorded_ends(const Archive& archive, const Graph& graph, const Checkpoint& start, Round end) {
+  const CutShape shape = shape_for(start, graph);
+  std::vector<Round> reached;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    const Round first = shape.round_at(node, start.cuts[shape.part[node]]);
+    reached.push_back(graph.nodes[node].outputs.empty() ? std::min(first, end) : end);
+  }
+  reached = rounds_needed(graph, reached);
+  raise_to_fingerprints(archive, end, reached);
+  return rounds_needed(graph, reached);
 }
 
 const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round) {
@@ -34,10 +58,7 @@ const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph
 }
 
 Round first_round(const Graph& graph, const Checkpoint& checkpoint) {
-  const CutShape shape = cut_shape(graph);
-  if (checkpoint.cuts.size() != shape.parts)
-    throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
-  return first_output_round(graph, shape, checkpoint.cuts);
+  return first_output_round(graph, shape_for(checkpoint, graph), checkpoint.cuts);
 }
 
 Round first_round(const Manifest& manifest, const Graph& graph, const Checkpoint& checkpoint) {

@@ -12,6 +12,10 @@ namespace tidelock::archive {
 // delays between them, so the feeds of a finished observation may well be shorter than its outputs.
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end);
 
+// By node: how far it runs from that checkpoint for the outputs to get to `end`. It goes beyond what those need only as
+// far as the archive has records of it. There would be nothing to compare with, and its stage may have failed there.
+std::vector<Round> recorded_ends(const Archive& archive, const Graph& graph, const Checkpoint& start, Round end);
+
 // The last checkpoint from which every output has `round`, or else the first. Throws BadInput if that is after it.
 const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round);
 

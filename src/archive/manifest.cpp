@@ -7,6 +7,10 @@
 #include "core/error.hpp"
 #include "graph/graph.hpp"
 
+namespace tidelock {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LateStart, cut, begins, from)
+}  // namespace tidelock
+
 namespace tidelock::archive {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileEntry, bytes, sha256)
@@ -38,6 +42,8 @@ void refuse_oddities(const Json& value, int depth = 0) {
 
 void check(const Manifest& manifest) {
   demand(manifest.rounds < kForever && !manifest.checkpoints.empty(), "it has no start or no end");
+  demand(std::max({manifest.late.cut, manifest.late.begins, manifest.late.from}) <= manifest.rounds,
+         "it begins beyond the end");
   for (const auto& [path, entry] : manifest.files) demand(stays_inside(path), "a path leaves the folder");
   for (const Checkpoint& checkpoint : manifest.checkpoints) {
     demand(!checkpoint.cuts.empty() && checkpoint.round() <= manifest.rounds, "a checkpoint is beyond the end");
@@ -84,6 +90,7 @@ std::string to_json(const Manifest& manifest) {
   Json json = manifest;
   json["format"] = kFormat;
   if (manifest.vouched) json["vouched"] = *manifest.vouched;
+  if (manifest.late != LateStart{}) json["late_start"] = manifest.late;
   return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -97,6 +104,7 @@ Manifest parse_manifest(std::string_view text) {
     }
     auto manifest = json.get<Manifest>();
     if (json.contains("vouched")) manifest.vouched = json.at("vouched").get<std::vector<std::string>>();
+    manifest.late = json.value("late_start", LateStart{});
     check(manifest);
     return manifest;
   } catch (const Json::exception& error) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/late_start.hpp"
 #include "core/round_set.hpp"
 
 namespace tidelock::archive {
@@ -46,7 +47,7 @@ struct Series {
 // Somewhere that a re-run can start.
 struct Checkpoint {
   std::vector<Round> cuts;  // By part of the graph.
-  std::string file;         // A bundle of its snapshots; empty at the start of the observation.
+  std::string file;         // A bundle of its snapshots; empty where the stages start new.
   TL_FIELDS(cuts, file)
 
   Round round() const { return std::ranges::max(cuts); }
@@ -75,6 +76,7 @@ struct Manifest {
   std::map<std::string, Series> series;
   // The hashes of the code that the signer stands for. Any other is only the cluster's. Early archives do not say.
   std::optional<std::vector<std::string>> vouched;
+  LateStart late;  // If it starts where a guest began.
 };
 
 // Whether they come to more than a whole piece, and so are worth a worker on every machine.

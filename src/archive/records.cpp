@@ -42,7 +42,7 @@ std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, c
   auto next = snapshots.begin();
   for (NodeId node = 0; fits && node < graph.nodes.size(); ++node) {
     const Round cut = checkpoint.cuts[shape.part[node]];
-    if (cut == 0) continue;
+    if (cut == archive.manifest().late.cut) continue;
     fits = next != snapshots.end() && next->node == node && next->cut == cut;
     if (fits) ++next;
   }
@@ -61,6 +61,19 @@ void write_fingerprints(Files& files, std::vector<NodeFingerprints> nodes, Recor
   }
   entry.file = write_bundle(files, "fingerprints", entry.first, std::move(parts), records);
   records.fingerprints.push_back(std::move(entry));
+}
+
+void raise_to_fingerprints(const Archive& archive, Round end, std::vector<Round>& reached) {
+  std::vector<Fingerprints> files = archive.manifest().fingerprints;
+  std::ranges::sort(files, std::greater(), &Fingerprints::end);
+  for (const Fingerprints& each : files) {
+    if (std::ranges::min(reached) >= std::min(each.end, end)) return;
+    if (each.first >= end) continue;
+    for (const Snapshot& part : open_bundle(kAnyRun, archive.read(each.file))) {
+      const Round own = std::min(end, NodeFingerprints{part.node, part.cut, part.bytes}.rounds().end);
+      if (part.node < reached.size()) reached[part.node] = std::max(reached[part.node], own);
+    }
+  }
 }
 
 FingerprintReader::FingerprintReader(const Archive& archive) : archive_(archive) {

@@ -27,6 +27,9 @@ struct NodeFingerprints {
 
 void write_fingerprints(Files& files, std::vector<NodeFingerprints> nodes, Records& records);
 
+// Raises each node's entry to where its fingerprints end, or to `end`. It reads only the files that could do so.
+void raise_to_fingerprints(const Archive& archive, Round end, std::vector<Round>& reached);
+
 // Holds only the files of the round that it is at.
 class FingerprintReader {
  public:

@@ -6,6 +6,7 @@
 
 #include "core/checksum.hpp"
 #include "graph/fingerprint.hpp"
+#include "graph/late_start.hpp"
 #include "graph/shared_thread.hpp"
 #include "graph/stage_state.hpp"
 
@@ -22,7 +23,7 @@ Round stride_for(const Graph& graph) {
 }  // namespace
 
 Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog, const Checkpoint& start, Round end,
-             ForEach for_each)
+             ForEach for_each, const std::vector<Round>& node_ends)
     : graph_(graph),
       shape_(cut_shape(graph)),
       for_each_(std::move(for_each)),
@@ -42,9 +43,12 @@ Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog,
     node.fed.emplace(1, feed.frame_bytes);
   }
   const std::vector<Round> ends = furthest_rounds(graph, feed_ends, end_);
+  const std::vector<Round> stops = node_ends.empty() ? recorded_ends(archive, graph, start, end_) : node_ends;
+  const std::vector<Round> starts = stage_starts(graph, archive.manifest().late.begins);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
-    node.rounds = {shape_.round_at(id, start.cuts[shape_.part[id]]), ends[id]};
+    node.rounds = {shape_.round_at(id, start.cuts[shape_.part[id]]), std::min(ends[id], stops.at(id))};
+    node.stage_starts = starts[id];
     node.stage = make_for_shared_thread(*catalog.find(graph.nodes[id].stage), setup_of(graph, id));
     node.sums.resize(stride_);
     rounds_ = {std::min(rounds_.first, node.rounds.first), std::max(rounds_.end, node.rounds.end)};
@@ -108,7 +112,11 @@ void Rerun::run_round(NodeId id, Round round) {
   for (const LinkId link : spec.links) node.ports.push_back(links_[link][round + graph_.links[link].delay]);
   for (const std::uint32_t output : spec.outputs) node.ports.push_back(outputs_[output][round]);
   try {
-    node.stage->step({round, node.inputs, node.ports});
+    if (round >= node.stage_starts) {
+      node.stage->step({round, node.inputs, node.ports});
+    } else {
+      for (const PortFrame& frame : node.ports) std::ranges::fill(frame.as<std::byte>(), std::byte{});
+    }
   } catch (const std::exception& error) {
     throw Failure(fmt::format("node {} failed in round {}: {}", spec.name, round, error.what()));
   }

@@ -21,9 +21,9 @@ using ForEach = std::function<void(std::size_t count, const std::function<void(s
 
 class Rerun {
  public:
-  // Throws BadInput. The archive and the graph must outlive it.
+  // Throws BadInput. The archive and the graph must outlive it. By default the nodes stop at recorded_ends().
   Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog, const Checkpoint& start, Round end,
-        ForEach for_each);
+        ForEach for_each, const std::vector<Round>& node_ends = {});
 
   Rounds rounds() const { return rounds_; }  // Those still to run.
   Round end() const { return end_; }         // Of every output.
@@ -43,6 +43,7 @@ class Rerun {
  private:
   struct Node {
     Rounds rounds;
+    Round stage_starts = 0;
     std::unique_ptr<Stage> stage;
     std::optional<SeriesReader> feed;
     std::optional<FrameRing> fed;  // Aligned, as the archive's blocks are not.

@@ -148,9 +148,7 @@ class Planner {
     const std::optional<Round> cut = start ? std::optional(*start - std::min(*start, idle_lead_)) : std::nullopt;
     // A replay's checkpoints lead to the right bytes only from where its own span began.
     const RunOptions& run = source_.options;
-    const bool is_unsettled = fits_ && span.first < (run.rerun   ? run.rerun->span.first
-                                                     : run.guest ? run.guest->from
-                                                                 : 0);
+    const bool is_unsettled = fits_ && span.first < run.first_round();
     if (!cut || is_unsettled || !has_input_for({*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
       throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
                                  earliest(),
@@ -163,9 +161,10 @@ class Planner {
     const Round most = std::min({source_.progress(), std::max(span.end, kept_until(lender_, true, *cut)),
                                  kept_until(source_, false, span.first)});
     std::vector<Round> stops = feed_ends_from(*cut);
+    const std::vector<Round> safe = safe_ends(cuts, span.end);
     for (NodeId node = 0; node < stops.size(); ++node) {
       const Round wanted = std::min(kept_.after(span.end) + shape_.offset[node], most);
-      stops[node] = std::min(stops[node], audit_ ? wanted : span.end);
+      stops[node] = std::min({stops[node], safe[node], audit_ ? wanted : span.end});
     }
     rerun.ends = resting_rounds(graph_, stops);
     rerun.input_end = kept_until(lender_, true, *cut);
@@ -187,6 +186,26 @@ class Planner {
   }
 
  private:
+  // By node. The outputs of a run that has failed are ahead of the round in which its stage did. So the same graph goes
+  // only as far as it is known to have got, or as it must for the outputs to get to `end`. So do its own re-runs.
+  std::vector<Round> safe_ends(const std::vector<Round>& cuts, Round end) const {
+    const RunOptions& run = source_.options;
+    std::vector<Round> reached = run.rerun ? run.rerun->ends : run.replay ? run.replay->ends : std::vector<Round>{};
+    if (has_failed(source_.state)) reached.assign(graph_.nodes.size(), 0);
+    if (!fits_ || graph_.outputs.empty() || reached.size() != graph_.nodes.size()) {
+      reached.assign(graph_.nodes.size(), kForever);
+      return reached;
+    }
+    const Round recorded = kept_.before(source_.progress()).value_or(0);
+    for (NodeId node = 0; node < reached.size(); ++node) {
+      const Round cut = kept_.cuts_at(recorded, shape_.parts)[shape_.part[node]];
+      reached[node] = std::max({reached[node], shape_.round_at(node, std::max(cut, cuts[shape_.part[node]])),
+                                node < source_.nodes.size() ? source_.nodes[node].report.round : 0,
+                                graph_.nodes[node].outputs.empty() ? 0 : std::max(end, source_.progress())});
+    }
+    return rounds_needed(graph_, reached);
+  }
+
   static bool keeps(const Status& status, bool feeds, Rounds rounds) {
     return std::ranges::all_of(status.logs,
                                [&](const LogStatus& log) { return log.is_feed != feeds || log.keeps(rounds); });
@@ -222,8 +241,7 @@ class Planner {
     const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : input;
     if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
     const bool outputs_matter = audit_ || rerun;
-    return std::max(kept_.first_round(*cut),
-                    outputs_matter ? trimmed(source_, false) : source_.options.guest.value_or(Guest{}).from);
+    return std::max(kept_.first_round(*cut), outputs_matter ? trimmed(source_, false) : source_.options.first_round());
   }
 
   // By node. From within a pin, the input ends where that does.

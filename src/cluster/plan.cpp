@@ -85,14 +85,15 @@ bool Plan::is_replay_to_be_mended() const {
 }
 
 std::optional<Round> Plan::blank_cut() const {
-  if (!options.rerun) return options.guest ? options.guest->cut() : 0;
+  if (!options.rerun) return options.late_start().cut;
   if (options.rerun->blank) return options.rerun->cut();
   return std::ranges::count(options.rerun->cuts, 0) > 0 ? std::optional<Round>(0) : std::nullopt;
 }
 
 std::vector<Round> Plan::first_cuts() const {
   if (options.rerun && !options.rerun->blank) return options.rerun->cuts;
-  return options.replay && last_of(options.replay->cuts) > 0 ? options.replay->cuts : std::vector<Round>{};
+  return options.replay && last_of(options.replay->cuts) > options.replay->late.cut ? options.replay->cuts
+                                                                                    : std::vector<Round>{};
 }
 
 RoundSet Plan::stretches_wanted() const {

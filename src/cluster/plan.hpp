@@ -12,6 +12,7 @@
 #include "cluster/guest.hpp"
 #include "cluster/hangs.hpp"
 #include "cluster/history.hpp"
+#include "cluster/late_start.hpp"
 #include "cluster/lineage.hpp"
 #include "cluster/peaks.hpp"
 #include "cluster/pledge.hpp"
@@ -25,10 +26,13 @@ namespace tidelock {
 
 // An observation that is run again from an archive. Its client hands the machines the checkpoint that it starts from.
 struct Replay {
-  std::uint64_t id = 0;     // Random, so that it is never taken for the resumption of something else.
-  std::vector<Round> cuts;  // By part of the graph.
-  TL_FIELDS(id, cuts)
-  bool operator==(const Replay&) const = default;
+  std::uint64_t id = 0;          // Random, so that it is never taken for the resumption of something else.
+  std::vector<Round> cuts;       // By part of the graph.
+  std::vector<Round> ends = {};  // By node; see archive/extent.hpp. With none, all go as far as the outputs.
+  LateStart late = {};           // The archive's.
+  TL_FIELDS(id, cuts, ends, late)
+  bool operator==(const Replay& other) const { return id == other.id && cuts == other.cuts; }  // The rest follows.
+  Round end_of(NodeId node) const { return node < ends.size() ? ends[node] : kForever; }
 };
 
 struct RunOptions {
@@ -49,7 +53,12 @@ struct RunOptions {
   // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
   bool is_original() const { return !replay && !rerun; }
   // See graph/late_start.hpp.
-  Round begins() const { return rerun ? rerun->begins : guest ? guest->begins() : 0; }
+  Round begins() const { return rerun ? rerun->begins : late_start().begins; }
+  // Of a guest, or of the import of one.
+  LateStart late_start() const {
+    return guest ? LateStart{guest->cut(), guest->begins(), guest->from} : replay ? replay->late : LateStart{};
+  }
+  Round first_round() const { return rerun ? rerun->span.first : late_start().from; }  // No output has an earlier one.
   // The runs whose logs it reads. A borrowed log is that of the first which has one of its own like it.
   std::vector<RunId> lenders() const;
 };
@@ -181,7 +190,10 @@ struct Plan : Directory {
   // A replay that has ended needs its input again once some of its output has to be computed anew.
   bool is_replay_to_be_mended() const;
   bool borrows() const { return options.rerun && (!ended() || owed_end() > 0); }
-  Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : last_round(); }
+  Round end_of(NodeId node) const {
+    if (options.rerun) return options.rerun->ends.at(node);
+    return options.replay ? std::min(options.replay->end_of(node), last_round()) : last_round();
+  }
   // The cut that it can start from without a checkpoint, if there is one.
   std::optional<Round> blank_cut() const;
   // By part: the checkpoint that an import or a re-run began from. Nothing if it needed none.

@@ -91,6 +91,14 @@ std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& 
   return shortest_paths(graph, stops, Way::ahead);
 }
 
+std::vector<Round> rounds_needed(const Graph& graph, std::vector<Round> reached) {
+  const Round most = std::ranges::max(reached);
+  for (Round& round : reached) round = most - round;
+  reached = shortest_paths(graph, reached, Way::behind);
+  for (Round& round : reached) round = most - round;
+  return reached;
+}
+
 std::vector<Round> rounds_hidden(const Graph& graph) {
   std::vector<Round> stops(graph.nodes.size(), kForever);
   for (const LogSpec& output : graph.outputs) stops[output.node] = 0;

@@ -44,6 +44,8 @@ Round first_output_round(const Graph& graph, const CutShape& shape, const std::v
 std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops);
 // The same, if the feeds end at these rounds.
 std::vector<Round> rounds_from_input(const Graph& graph, const std::vector<Round>& feed_ends);
+// By node: the least that it must have run for each to get to its entry in `reached`, none of which is kForever.
+std::vector<Round> rounds_needed(const Graph& graph, std::vector<Round> reached);
 // By node: for how many rounds every output goes on when that node stops, if all were in the same round. kForever if
 // none depends on it.
 std::vector<Round> rounds_hidden(const Graph& graph);

@@ -151,6 +151,16 @@ LoadedGraph load(OpenArchive& open, const ArchiveOptions& options, Unvouched unv
   return loaded;
 }
 
+// What an export leaves behind if a worker is overtaken, or if running it again gives other bytes. Nothing reads it.
+// A bundle has the start of its hash in its name.
+bool is_left_over(const fs::path& folder, const std::string& path) {
+  static const std::regex kBundle("(?:checkpoints|fingerprints)/[0-9]{15}-([0-9a-f]{12})");
+  static const std::regex kUnfinished("unfinished/(notes|[0-9a-f]+(\\.draft)?)");
+  std::smatch name;
+  if (!std::regex_match(path, name, kBundle)) return std::regex_match(path, kUnfinished);
+  return is_regular_file(folder / path) && sha256(Buffer(read_file(folder / path)).view()).starts_with(name.str(1));
+}
+
 // As much of the run's plan as it takes to tell the time of a round.
 Plan schedule_of(const archive::Manifest& manifest) {
   Plan plan{.name = manifest.name, .origin_unix_ns = static_cast<std::int64_t>(manifest.origin_unix_ns)};
@@ -232,9 +242,6 @@ int OpenArchive::report(const Verdict& verdict) const {
 
 std::vector<fs::path> unlisted_files(const fs::path& folder, const archive::Manifest& manifest) {
   using namespace archive;
-  // What an export leaves behind if a worker is overtaken, or if running it again gives other bytes.
-  static const std::regex kLeftOver(
-      "(checkpoints|fingerprints)/[0-9]+-[0-9a-f]+|unfinished/(notes|[0-9a-f]+(\\.draft)?)");
   std::set<std::string> listed{kManifestPath, hashes_path(kManifestPath), kSignaturePath, kSignerPath, kGraphPath};
   for (const auto& [path, entry] : manifest.files) listed.insert(path);
   for (const auto& [path, series] : manifest.series) {
@@ -251,7 +258,7 @@ std::vector<fs::path> unlisted_files(const fs::path& folder, const archive::Mani
     const std::string path = entry.path().lexically_relative(folder);
     if (entry.is_directory(ignored) && path != "lost+found" && access(entry.path().c_str(), R_OK) != 0)
       throw BadInput(fmt::format("cannot see what is in {}: {}", entry.path().string(), error_text()));
-    if (!entry.is_directory(ignored) && !listed.contains(path) && !std::regex_match(path, kLeftOver))
+    if (!entry.is_directory(ignored) && !listed.contains(path) && !is_left_over(folder, path))
       found.push_back(entry.path());
   }
   return found;

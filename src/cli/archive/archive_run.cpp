@@ -33,10 +33,12 @@ ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& clust
   std::vector<archive::Series> inputs;
   for (const LogSpec& feed : graph.feeds)
     inputs.push_back(open.archive.series(archive::input_path(feed.name), feed.frame_bytes));
+  const Replay replay{run.id, open.start.cuts, recorded_ends(open.archive, graph, open.start, open.span.end),
+                      open.archive.manifest().late};
   const RunOptions options{.rounds = open.span.end,
                            .clock = {.pacing = Pacing::greedy},
                            .machines = run.machines,
-                           .replay = Replay{run.id, open.start.cuts},
+                           .replay = replay,
                            .stride = open.archive.manifest().stride};
   const Ticker folder_watch(session.loop(), 1s, [&] { session.check_folder_is_served(); });
   Status status = session.submit(graph, run.name, options, 300s);

@@ -273,17 +273,19 @@ class Export {
     for (LogId log = observation_->graph().log_of_output(0); log < plan().logs.size(); ++log)
       first = std::max(first, plan().logs[log].first);
     std::string text;
-    const std::vector<Round> due = first_cuts_due(run, observation_->graph(), 0);
     Round from = first;
-    if (last_of(due) < last_of(plan().start().cuts)) {
-      from = first_output_round(observation_->graph(), cut_shape(observation_->graph()), due);
-    } else if (last_of(due) > last_of(plan().start().cuts)) {  // It starts before any record, at no round that was due.
-      from = 0;
-      for (const LogLayout& log : run.logs) from = std::max(from, log.trimmed);
+    Round input = 0;
+    for (LogId log = 0; log < run.logs.size(); ++log) {
+      const Round trimmed = run.logs[log].trimmed;
+      if (run.logs[log].is_feed) {
+        input = std::max(input, trimmed);
+      } else if (trimmed < plan().logs[log].first) {
+        from = std::min(from, trimmed);
+      }
     }
     if (from < first) {
-      text += fmt::format("not in it: rounds {} up to {}, for want of their checkpoint; `tidelock read` gives them\n",
-                          from, first);
+      text += fmt::format("not in it: rounds {} up to {}, for want of their {}; `tidelock read` gives them\n", from,
+                          first, input > from ? "input" : "checkpoint");
     }
     for (const auto& [name, pin] : run.pins) {
       if (pin.leased || pin.span.first >= first) continue;
@@ -305,8 +307,13 @@ class Export {
   // If it differs, the manifest on disk knows nothing of what this added.
   Verdict run_again(Archive& written) {
     const Graph& graph = observation_->graph();
+    const Plan& run = observation_->plan();
+    // A stage that has failed did so in a round that the outputs have passed, and do not need.
+    std::vector<Round> ends;
+    for (NodeId node = 0; node < graph.nodes.size() && !run.failed(); ++node)
+      ends.push_back(run.options.replay ? run.options.replay->end_of(node) : kForever);
     archive::Rerun rerun(written, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever,
-                         all_cores(graph.nodes.size()));
+                         all_cores(graph.nodes.size()), ends);
     Verdict verdict = trace(written, graph, rerun, options_.checkpoints);
     if (verdict.is_identical()) written.commit(key_.signer());
     return verdict;

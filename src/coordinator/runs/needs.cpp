@@ -89,11 +89,11 @@ void Lister::list_logs(const Progress& progress) {
 void Lister::list_checkpoints(const RunSteering& run) {
   const CutKeeper& cuts = run.cuts();
   const bool is_rerun = plan_.options.rerun.has_value();  // It can start again from its source.
-  const std::optional<Guest>& guest = plan_.options.guest;
+  const LateStart late = plan_.options.late_start();
   std::vector<bool> is_trimmed(cuts.shape().parts);
   for (LogId log = 0; log < plan_.logs.size(); ++log) {
     const LogLayout& layout = plan_.logs[log];
-    const Round first = !guest ? 0 : layout.is_feed ? guest->cut() : guest->from;
+    const Round first = layout.is_feed ? late.cut : late.from;
     if (layout.trimmed > first && !is_rerun) is_trimmed[cuts.shape().part[run.graph().log(log).node]] = true;
   }
   const bool must_start = is_rerun ? plan_.halted && !plan_.ended() : plan_.halted || plan_.ended();
@@ -101,7 +101,7 @@ void Lister::list_checkpoints(const RunSteering& run) {
   Whereabouts start;
   Whereabouts needed;
   for (PartId part = 0; part < cuts.shape().parts; ++part) {
-    if (guest && plan_.ended() && !cuts.usable(part)) continue;  // Its host has gone on without it.
+    if (plan_.options.guest && plan_.ended() && !cuts.usable(part)) continue;  // Its host has gone on without it.
     const bool is_stuck = must_start && !cuts.usable(part);
     Whereabouts& lack = is_stuck ? start : needed;
     if (is_stuck || (is_trimmed[part] && cuts.safe(part) == 0)) {

@@ -304,7 +304,8 @@ void RunSteering::start(Plan& plan, const RunReports& reports) {
   cuts.resize(shape.parts);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const NodeId node = graph_->log(log).node;
-    plan.logs[log].trimmed = plan.logs[log].tail.first = shape.round_at(node, cuts[shape.part[node]]);
+    const Round from = graph_->is_feed(log) ? 0 : plan.options.first_round();
+    plan.logs[log].trimmed = plan.logs[log].tail.first = std::max(from, shape.round_at(node, cuts[shape.part[node]]));
   }
 }
 
@@ -352,7 +353,10 @@ bool RunSteering::finished(const Plan& plan) {
     if (plan.logs[log].recompute.overlaps({0, end})) return false;
     if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;
   }
-  if (std::ranges::min(progress_.furthest) >= end) return true;
+  bool have_all_ended = true;
+  for (NodeId node = 0; node < progress_.furthest.size(); ++node)
+    have_all_ended &= progress_.furthest[node] >= std::min(end, plan.end_of(node));
+  if (have_all_ended) return true;
   if (!saved_at_) saved_at_ = loop_.now();
   return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kLastNodesGrace;
 }

@@ -3,7 +3,6 @@
 A guest keeps all its output, and its host has trimmed the early input. The archive lacks most of the guest's saved
 rounds, and the lines "not in it" leave them out. With --control the host trims nothing."""
 # Bug: 1442
-# Open: always
 import os
 import re
 import sys

@@ -3,7 +3,6 @@
 
 A stage before the output's node crashes in round 3,500, on which no saved round depends. With --control it does not."""
 # Bug: 1270
-# Open: always
 import os
 import subprocess
 import sys

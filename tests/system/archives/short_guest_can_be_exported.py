@@ -3,7 +3,6 @@
 A guest covers one transient, with --from and --to, and audits as identical. Nothing has been trimmed, but an
 export of that span exits 1, and says that it has. With --control it begins at round 0."""
 # Bug: 1444
-# Open: always
 import os
 import sys
 
