@@ -120,10 +120,19 @@ class SubBand {
 
   Round next_round() const { return rounds_.first; }
 
-  // False once it has finished.
-  bool advance() {
-    const auto frames = reader_->next();
-    if (!frames) return exporter_->finish(rounds_.end == kForever && (options_.follow || run_.plan.ended())), false;
+  // False once it has finished. If it can read no further, it closes its set and notes why.
+  bool advance(std::exception_ptr& failure) {
+    std::optional<Frames> frames;
+    try {
+      frames = reader_->next();
+    } catch (const Failure& error) {
+      if (run_.graph.outputs.size() > 1) fmt::print(stderr, "{} goes no further: {}\n", output_, error.what());
+      failure = std::current_exception();
+      return break_off(), false;
+    }
+    // A run that has failed may be resumed. A follower is told of that by the reader.
+    const bool has_ended = options_.follow || (run_.plan.ended() && !run_.plan.failed());
+    if (!frames) return exporter_->finish(rounds_.end == kForever && has_ended), false;
     if (frames->first != rounds_.first) export_from(frames->first);
     for (; rounds_.first < frames->end(); ++rounds_.first) {
       exporter_->add(frames->at(rounds_.first));
@@ -133,6 +142,13 @@ class SubBand {
   }
 
  private:
+  void break_off() {
+    try {
+      exporter_->finish(false);
+    } catch (const BadInput&) {  // It had no integration, and the reader's failure says why.
+    }
+  }
+
   void export_from(Round first) {
     rounds_.first = first;
     exporter_.emplace(radio::Correlator::in(run_.graph, output_), run_.graph,
@@ -168,10 +184,12 @@ int export_run(const SetOptions& options) {
     if (outputs.size() > 1) own.to = path_for(output, options.to);
     bands.emplace_back(cluster, run, output, own);
   }
+  std::exception_ptr failure;
   while (!bands.empty()) {
     const auto last = std::ranges::min_element(bands, {}, &SubBand::next_round);
-    if (!last->advance()) bands.erase(last);
+    if (!last->advance(failure)) bands.erase(last);
   }
+  if (failure) std::rethrow_exception(failure);
   return 0;
 }
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A stage crashes in the middle of a scan, so the run fails, while its feeds are still logged and it can be resumed.
-`ms` must not give that scan its final name. With --control it has --follow, and does not."""
+`ms` must not give that scan its final name. With --follow it exits 1, once it has closed the set."""
 # Bug: 1635
-# Open: always
+# Cases: follow
 import subprocess
 import sys
 from pathlib import Path
@@ -24,7 +24,8 @@ with Lab() as c:
     for antenna in "ant0", "ant1":
         ok(c("feed", antenna, input=bytes(range(16)) * 32 * 2000), "feed")
     need(until(lambda: (c.status() or {}).get("state") == "failed", 60), "the run did not fail")
-    done = c("ms", *["--follow"] * ("--control" in sys.argv), "--to", c.root / "night-{scan}.ms")
+    done = c("ms", *["--follow"] * ("follow" in sys.argv), "--to", c.root / "night-{scan}.ms")
     sets = [path.name for path in c.root.glob("night-*")]
     print(f"exit {done.returncode}, with", sets)
-    sys.exit(int(sets != ["night-1.ms.partial"]))
+    is_closed = b"it stays" in done.stderr and done.returncode == ("follow" in sys.argv)
+    sys.exit(int(sets != ["night-1.ms.partial"] or not is_closed))
