@@ -6,9 +6,11 @@
 
 **Cause.** The prober's pings are small, so no partition is seen. By the code, `Suspects` goes by the waits of rounds that are committed, and by links that fill, and a head that commits nothing shows neither. `RunSteering::watch_pace` accuses nobody for a guest, and nothing else moves a guest's nodes.
 
-**Fix.** Every tenth ping to a peer fills a jumbo frame, and so does each after one that went unanswered. Such a path is then a partition like any other, for guests too. To pad only the pings to silent trunks would miss a log's followers.
+**Fix.** While a trunk is silent, or a feed that the machine heads commits nothing, every tenth ping fills a jumbo frame, and so does each after it until one is answered. Such a path is then a partition like any other, for guests too.
 
-**Cost.** About 2 kB/s for each watched peer. It takes up to 4 s longer to notice than a whole partition.
+**What failed.** At first every peer got such pings all the time. They burdened a card that was slow already: `ASendersOwnMachineLosesItsWorkIfItsCardIsTheSlowOne` failed on 8 seeds of 12, against 2 without them.
+
+**Cost.** None while work goes on. It takes about two seconds longer to notice than a whole partition.
 
 **Test.** `tests/system/failover/head_that_loses_large_packets_is_replaced.py`.
 

@@ -8,6 +8,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kOfferPause = 1s;  // Before a plan that is still wanted is read and sent again.
+constexpr Duration kStalledCommit = 1s;
 constexpr std::uint64_t kTurnsPerScrubUnderStrain = 10;
 }  // namespace
 
@@ -212,6 +213,7 @@ Report Agent::make_report() {
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   std::vector<MachineId> silent;
+  bool has_stalled_feed = false;
   for (auto& [run, share] : shares_) {
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
@@ -220,10 +222,12 @@ Report Agent::make_report() {
     for (const TrunkLag& trunk : of_run->trunks) {
       if (trunk.silent || trunk.unanswered) silent.push_back(trunk.peer);
     }
+    has_stalled_feed |= of_run->commit_wait_ms.value_or(0) * 1ms > kStalledCommit;
     report.runs[run] = std::move(*of_run);
   }
   keep_room();
   prober_.suspect(std::move(silent));
+  prober_.note_stalled_feed(has_stalled_feed);
   return report;
 }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPingPeriod = 400ms;
 constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
 constexpr int kPingsPerCheck = 10;      // At the least, between two fresh connections to a peer that answers.
+constexpr int kPingsOfAStall = 3;
 constexpr int kSentries = 3;
 constexpr std::size_t kFewMachines = 10;  // That can all keep dialling each other.
 constexpr std::size_t kSuspectsPerPing = 8;
@@ -138,9 +139,12 @@ void Prober::ping_all() {
   for (auto& [id, peer] : peers_) {
     if (peer.unanswered == 0) peer.previous.reset();
     if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
-    // A path may lose only large packets. So now and then a ping fills one, as do all after it until an answer comes.
-    const bool is_large = peer.unanswered > 0 || (pings_ + id) % kPingsPerCheck == 0;
-    send(*peer.connection, Ping{peer.incarnation, std::string(is_large ? kJumboFrameBytes : 0, ' ')});
+    // A path may lose only large packets. So where work stands a ping fills one, as do all after it until an answer.
+    const bool stands = has_stalled_feed_ || std::ranges::count(suspects_, id) > 0;
+    peer.stood_for = stands ? peer.stood_for + 1 : 0;
+    peer.gets_large_pings =
+        (peer.gets_large_pings && peer.unanswered > 0) || peer.stood_for % kPingsPerCheck == kPingsOfAStall;
+    send(*peer.connection, Ping{peer.incarnation, std::string(peer.gets_large_pings ? kJumboFrameBytes : 0, ' ')});
     ++peer.unanswered;
   }
 }

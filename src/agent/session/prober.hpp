@@ -25,6 +25,7 @@ class Prober {
   void also_watch(MachineId peer);
   // The peers whose trunks are silent just now.
   void suspect(std::vector<MachineId> peers) { suspects_ = std::move(peers); }
+  void note_stalled_feed(bool is_so) { has_stalled_feed_ = is_so; }  // One that this machine heads gets no quorum.
   std::vector<Incarnation> unreachable() const;
   void say_yes(ConnectionPtr connection);  // Once, as to a ping.
 
@@ -33,6 +34,8 @@ class Prober {
     Incarnation incarnation = 0;
     bool is_suspect = false;  // So it is watched only until it answers.
     bool owes_check = false;  // Of whether it can still be dialled.
+    bool gets_large_pings = false;
+    int stood_for = 0;  // Pings.
     ConnectionPtr connection;
     ConnectionPtr previous;        // It may yet answer, if handshakes are merely slow.
     int unanswered = 0;            // Counting pings instead of time, so that a pause of this process blames nobody.
@@ -56,6 +59,7 @@ class Prober {
   std::map<MachineId, Peer> peers_;
   std::set<MachineId> guarded_;  // Those that it watches as a sentry.
   std::vector<MachineId> suspects_;
+  bool has_stalled_feed_ = false;
   std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
   Sessions<Caller> callers_;
