@@ -136,6 +136,7 @@ std::optional<RunReport> RunShare::report() {
   report.members = logs_.member_lags();
   report.commit_wait_ms = logs_.commit_wait_ms();
   report.sources = sources_.report();
+  report.lacks_processes = !context_.host.can_start_a_process();
   report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();

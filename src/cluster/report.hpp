@@ -58,10 +58,11 @@ struct RunReport {
   std::vector<Round> received_to;        // And the last that their writers could.
   std::uint64_t history_bytes = 0;
   std::vector<Generation> sound_cells;  // In which those began that can go on.
+  bool lacks_processes = false;
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes, sound_cells)
+            history_from, received_to, history_bytes, sound_cells, lacks_processes)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

@@ -75,6 +75,7 @@ class Host {
   virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                                   const std::shared_ptr<SharedMemory>& control) = 0;
   virtual std::unique_ptr<SourceProcess> start_source(const SourceJob& job) = 0;
+  virtual bool can_start_a_process() { return true; }  // As of the last few seconds.
   virtual void start_relay(RelayJob job) = 0;
   // What the histories of one run's links may take, for all the agents of this computer together.
   virtual std::uint64_t history_budget_bytes() = 0;

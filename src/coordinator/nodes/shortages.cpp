@@ -55,8 +55,14 @@ void Shortages::shun(const Plan& plan, MachineId id, const std::string& shortage
   spdlog::warn("{}: its nodes leave machine {}: {}", plan.name, plan.machines[id].name, shortage);
 }
 
-// A source runs at its feed's head, which follows the feed's node.
+// A source runs at its feed's head, which follows the feed's node. To move them ends processes that work, so it is done
+// only while most machines can start new ones.
 void Shortages::follow_sources(const Plan& plan, const RunReports& reports, Time now) {
+  std::size_t able = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.takes_work(id) && reports.latest(id) != nullptr && !reports.latest(id)->lacks_processes) ++able;
+  }
+  if (2 * able < reports.workers()) return sourceless_since_.clear();
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     const auto cannot_start = [&](const SourceReport& source) {

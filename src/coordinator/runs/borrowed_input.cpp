@@ -34,7 +34,8 @@ bool may_have_replaced_input(const Plan& lender, const Plan& rerun) {
   for (LogId log = 0; log < lender.logs.size() && lender.logs[log].is_feed; ++log) {
     for (const auto& [epoch, end] : lender.logs[log].epoch_ends) {
       const bool is_later = known && (!known->contains(log) || epoch > known->at(log));
-      if (end.round < read && (has_forked || (is_later && !end.guessed_from.empty()))) return true;
+      const bool may_be_the_fork = has_forked && (is_later || !known || end.is_foreign);
+      if (end.round < read && (may_be_the_fork || (is_later && !end.guessed_from.empty()))) return true;
     }
   }
   return false;

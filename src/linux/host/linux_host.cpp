@@ -98,6 +98,14 @@ std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
   return std::make_unique<ChildSource>(loop_, SourceEnvironment{etcd_, key_file_, job}, dying_sources_);
 }
 
+// The limits on processes count threads too, and one of those is far cheaper to try.
+bool LinuxHost::can_start_a_process() {
+  constexpr Duration kTryPeriod = 3s;
+  if (loop_.now() < try_a_task_at_) return could_start_a_task_;
+  try_a_task_at_ = loop_.now() + kTryPeriod;
+  return could_start_a_task_ = start_detached("trial", [] {});
+}
+
 std::uint64_t LinuxHost::history_budget_bytes() { return available_memory() / 8; }
 
 void LinuxHost::start_relay(RelayJob job) {

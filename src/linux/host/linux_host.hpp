@@ -25,6 +25,7 @@ class LinuxHost final : public Host {
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
+  bool can_start_a_process() override;
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override;
 
@@ -37,6 +38,8 @@ class LinuxHost final : public Host {
   Fd agent_bell_;
   Fd relay_bell_;
   Watch agent_watch_;
+  Time try_a_task_at_ = -kNever;
+  bool could_start_a_task_ = true;
   EventLoop relay_loop_;
   TcpNetwork relay_network_;
   Relay relay_;

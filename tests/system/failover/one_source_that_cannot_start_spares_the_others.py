@@ -8,7 +8,6 @@ first feed's source ends.
 Right: the other three go on being logged. Seen: their sources are killed, for moves to machines that cannot start them
 either. With --control no source ends."""
 # Bug: 1662
-# Open: always
 import os
 import random
 import subprocess

@@ -7,7 +7,6 @@ when their one switch is restarted without jumbo frames. The graph needs no such
 Right: it goes on, as it did before pings were padded. Seen: two machines are set aside, which mends nothing. Mostly the
 run then stands for as long as that lasts, since no log can be moved. With --control no packet is lost."""
 # Bug: 1664
-# Open: always
 import os
 import shutil
 import subprocess

@@ -7,7 +7,6 @@ round 1,000, so both versions have all that the replay read. A round of the repl
 
 Right: it is computed again. Seen: it is called lost, and the audit is refused. With --control there is no power cut."""
 # Bug: 1661
-# Open: always
 import os
 import shutil
 import sys
