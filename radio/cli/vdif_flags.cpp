@@ -49,6 +49,7 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
 
   const auto correlator = radio::Correlator::in(graph);
   resolved.choice.real = correlator.real;
+  if (correlator.flag_silent_s > 0) resolved.flag_silent = from_seconds(correlator.flag_silent_s);
   if (!resolved.start) resolved.start = correlator.observation.start;
   if (resolved.sample_rate == 0)
     resolved.sample_rate = std::llround(correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1));

@@ -2,7 +2,6 @@
 """A live VDIF stream loses one frame, sends 50 more, and falls silent. Those 50 must be logged, and only the lost one
 and the silence flagged. With --control none is lost."""
 # Bug: 1549
-# Open: always
 import subprocess
 import sys
 import threading
