@@ -23,13 +23,13 @@ struct CutFromEtcd : testing::Test {
   World world{1, Weather{}};
   Narrator narrator{world, false};
   SimCluster cluster{world};
-  Process* source = nullptr;
+  std::vector<Process*> sources;  // A machine may start one for a moment, while the head is away.
 
   // m0 starts first, and so coordinates.
   void SetUp() override {
     cluster.workload().run_source = [this](const SourceJob&, SimSource& started) {
-      source = &started.process();
-      started.be_a_client([this](ClusterView& view) {
+      Process* source = sources.emplace_back(&started.process());
+      started.be_a_client([this, source](ClusterView& view) {
         auto& client = source->emplace<FeedClient>(view, 0, 0);
         client.on_acked = [](const Acked&) {};
         source->emplace<Ticker>(source->loop(), 20ms, [this, &client] {
@@ -50,6 +50,9 @@ struct CutFromEtcd : testing::Test {
     world.run_for(2s);
   }
   Computer& computer(std::size_t index) { return cluster.machines()[index].computer(); }
+  void kill_sources() {
+    for (Process* source : std::exchange(sources, {})) source->kill();
+  }
   void cut(std::size_t index) { world.etcd().set_reachable(computer(index), false); }
   void expect_at_work(std::ptrdiff_t machines) {
     world.run_for(20s);
@@ -114,7 +117,7 @@ TEST_F(CutFromEtcd, AMachineGetsANewGraph) {
 TEST_F(CutFromEtcd, ASourcesSuccessorFindsItsLog) {
   submit();
   cut(1);
-  source->kill();
+  kill_sources();
   expect_at_work(4);
 }
 
@@ -122,7 +125,7 @@ TEST_F(CutFromEtcd, AMachineTriesOneWayAfterAnotherAndAtLastItsOwn) {
   submit();
   for (const std::size_t connected : {0, 2, 3, 1}) {
     for (std::size_t index = 0; index < 4; ++index) world.etcd().set_reachable(computer(index), index == connected);
-    source->kill();
+    kill_sources();
     world.run_for(20s);
     expect_at_work(4);
   }
