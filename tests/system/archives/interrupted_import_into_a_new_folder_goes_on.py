@@ -14,7 +14,9 @@ with Lab() as c:
     need(c.run("--synthetic", 1, "--rounds", 500, wait=False).wait(60) == 0, "run")
     need(c("export", c.root / "archive").returncode == 0, "export")
     new = c.root / "new"; command = ["import", c.root / "archive", "--dir", new, "--machines", 3]
-    first = c.start("import", [T, *command])
+    slow = c.root / "slow/etcd"; slow.parent.mkdir(); slow.write_text("#!/bin/sh\nexec sleep 60\n"); slow.chmod(0o755)
+    held = [] if "later" in sys.argv else ["env", f"PATH={slow.parent}:{os.environ['PATH']}"]  # So that the signal cannot be late.
+    first = c.start("import", [*held, T, *command])
     marks = ["m0", "m1", "m2"] if "later" in sys.argv else ["etcd.url"]
     while first.poll() is None and not all((new / mark).exists() for mark in marks): time.sleep(.001)
     first.send_signal(signal.SIGINT); first.wait(); time.sleep(2)
