@@ -135,6 +135,7 @@ Outcome RequestHandler::try_in_turn(const ClusterMap& map, Proposal& next) {
     rank_before(latest, map, next);
   if (outcome.kind == Result::pending && !has_been_carried_out(map)) book.note_proposed(request_, now);
   if (outcome.kind == Result::refused || outcome.kind == Result::failed || map.phase != Phase::normal) return outcome;
+  if (outcome.kind == Result::pending && static_cast<const ClusterMap&>(next) == map) return outcome;
   return book.record(request_, map, next) ? outcome : Outcome{};
 }
 
