@@ -131,6 +131,18 @@ bool has_met_other_input(const Plan& plan) {
   });
 }
 
+// In another history, or beyond an end that an operator has forced.
+bool may_have_had_other_input(const Plan& plan) {
+  const auto leaves_input_out = [](const auto& each) {
+    const EpochEnd& end = each.second;
+    return (end.is_foreign && !end.is_provisional) || !end.guessed_from.empty();
+  };
+  const auto has_such_an_end = [&](const LogLayout& log) {
+    return std::ranges::any_of(log.epoch_ends, leaves_input_out);
+  };
+  return plan.forked_from != 0 || !plan.as_host.rivals.empty() || std::ranges::any_of(plan.logs, has_such_an_end);
+}
+
 // Then it has saved nothing beyond its end, whatever the disks have.
 bool is_sealed_since_any_doubt(const LogLayout& log, Epoch epoch) {
   const auto is_earlier = [&](const Abandoned& old) { return number_of(old.epoch) < number_of(epoch); };
@@ -284,16 +296,15 @@ Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {
   const Segment* segment = plan.logs[log].find_segment(copy.epoch);
   const Round agreed = segment != nullptr ? segment->rounds.end : plan.logs[log].has_epoch(copy.epoch) ? kForever : 0;
   if (copy.rounds.end() <= agreed) return copy.rounds.end();
-  const auto has_overruled = [](const LogLayout& each) {
-    return std::ranges::any_of(each.epoch_ends,
-                               [](const auto& end) { return end.second.is_foreign && !end.second.is_provisional; });
-  };
-  return plan.forked_from != 0 || std::ranges::any_of(plan.logs, has_overruled) ? agreed : copy.rounds.end();
+  return may_have_had_other_input(plan) ? agreed : copy.rounds.end();
 }
 
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
-    if (plan.fenced_at == 0 || !plan.logs[log].catching_up()) continue;
+    // Once the recovery's doubts are settled, what earlier epochs have beyond their ends was never saved.
+    const LogLayout& layout = plan.logs[log];
+    const auto is_from_before = [&](const Abandoned& tail) { return tail.opened_in <= plan.fenced_at; };
+    if (plan.fenced_at == 0 || (!layout.returned && std::ranges::none_of(layout.abandoned, is_from_before))) continue;
     Progress::Mark& mark = progress.logs[log];
     std::map<Epoch, Round> furthest;
     for (MachineId id = 0; id < plan.machines.size(); ++id) {

@@ -5,11 +5,10 @@ Three machines of six acknowledge rounds up to 2,000, and go off. The other thre
 other rounds up to 1,500, and go off too. The first three return, so their rounds become a fork, and the run is sealed
 again. Then all six are up, with every disk intact.
 
-Right: each run can be read to its end, and the graph goes on. Seen: the seal ends the run at the fork's 2,000, rounds
-1,500 to 1,999 are called lost, and the graph stands there. With `unsealed` there is no second seal, and the feed stays
-closed for want of those rounds. With --control the fork is the shorter one."""
+Right: each run can be read to its end, and the graph goes on. With the bug, the seal ends the run at the fork's 2,000,
+rounds 1,500 to 1,999 are called lost, and the graph stands there. With `unsealed` there is no second seal, and the feed
+stays closed for want of those rounds. With --control the fork is the shorter one."""
 # Bug: 1648
-# Open: always
 # Cases: unsealed
 import os
 import signal
@@ -72,7 +71,8 @@ with Lab() as c:
 
     def all_can_be_read():
         reads.update({run: c("read", "--feed", "dish", "--run", run, timeout=10) for run in run_names(c)})
-        return len(reads) > 1 and all(read.returncode == 0 for read in reads.values())
+        has_its_own = "g" in reads and len(reads["g"].stdout) == 1500 * F
+        return len(reads) > 1 and has_its_own and all(read.returncode == 0 for read in reads.values())
 
     whole = until(all_can_be_read, 30)
     print("runs:", runs(c), {run: (len(read.stdout) // F, said(read)) for run, read in reads.items()})
