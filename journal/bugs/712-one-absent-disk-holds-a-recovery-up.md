@@ -1,12 +1,12 @@
 # 712: One absent disk holds the runs up after `recover`, if other machines have restarted
 
-**Open.** On six machines or fewer, or in just three racks, a power cut takes etcd, and one machine does not come back: no run takes input, and nothing acknowledged is lost. On more, that holds only of runs that had ended.
+**Open.** On fewer than 16 machines, or in just three racks, a power cut takes etcd, and one machine does not come back: no run takes input, and nothing acknowledged is lost. On more, that holds only of runs that had ended.
 Start that machine, or `forget` it; a mirrored feed that was open on it then takes `seal --accept-loss` too, and you go on as a new run.
 
 That falls short of E6 in the list of promises. It is the cost of the fix of [581](581-old-disks-hide-an-epoch-among-five.md), which was the worse bug.
 
-**Fixed from seven machines up,** for runs that are under way. Their plans [pledge](../recovery/pledges.md) that four disks will know of any later epoch, so one absent disk and two old ones hide nothing. That entry has the costs.
-We had held that no fix was possible on any cluster. The wrong premise was that three machines must always be able to go on: they are promised to only if they have the input.
+**Fixed from 16 machines up,** for runs that are under way. Their plans [pledge](../recovery/pledges.md) that four disks will know of any later epoch, so one absent disk and two old ones hide nothing. That entry has the costs.
+We had held that no fix was possible on any cluster. The premise that yields is that three machines must always be able to go on, and that is [1676](1676-feed-of-seven-waits-for-a-fourth.md).
 
 **Why the rest cannot be proven.** Take five machines and an open feed. In one history the power fails, etcd is lost, and m0 stays off. In the other only m3 and m4 fail at that moment, and m0, m1 and m2 go on and acknowledge
 more, as P1 promises. Then the same happens, and m1 and m2 come back from snapshots of that moment, which F1 allows. The four disks that are heard are the same in both, bit for bit, and no process is left that knows.
@@ -16,7 +16,7 @@ These were tried on paper.
 
 | way out | why not |
 |---|---|
-| Pledge on five or six too. | That is P1 yielding: a feed would wait whenever all but three fail at once, with no operator at hand. |
+| Pledge in small clusters too. | That is P1 yielding: a feed would wait whenever all but three fail at once, with no operator at hand. |
 | Wait only if two machines have restarted, since among five an epoch has three disks. | A drain makes a pair of it, out of the others' sight (581's case `pair`). And a power cut restarts all. |
 | Each agent writes the time to its disk, or notes a counter of each peer's. | That exposes a snapshot from before m3 and m4 failed, but none from between then and the next epoch. |
 | Tell a restored folder by its inodes or their times. | A snapshot of the device keeps both. So does an original that returns after its copy has served. |
@@ -26,6 +26,6 @@ Only a counter that outlasts both etcd and a restore, such as a TPM's, would tel
 
 **Left to try.** The wait need not cost samples. Receivers could be started while their feed is closed, and put what exceeds `--hold` on a disk, unacknowledged, until the end is known. That has not been built.
 
-**Tests.** `tests/system/recovery/seven_machines_go_on_with_one_absent_disk.py`, tests/sim/recovery/pledges_test.cpp and `model/pledge.pml`. On five, `tests/system/recovery/recovery_goes_on_with_one_absent_disk.py` is expected to fail.
+**Tests.** `tests/system/recovery/large_cluster_goes_on_with_one_absent_disk.py`, tests/sim/recovery/pledges_test.cpp and `model/pledge.pml`. On five, `tests/system/recovery/recovery_goes_on_with_one_absent_disk.py` is expected to fail.
 
 **Found by** the promise check (`etcd-loss`, seed 441119).

@@ -13,6 +13,6 @@ If a worker has restarted it may have forgotten that, so they are then waited fo
 
 **Tests.** `tests/system/recovery/absent_coordinators_bar_no_run.py`, and `Pledged.TwoAgentsThatOnlyCoordinatedAreNotWaitedForUnlessAWorkerMayBeOld`.
 
-**Cost.** Former coordinators cannot take an old run's input by themselves while every worker is down and not forgotten. Status says so.
+**Cost.** Former coordinators cannot take an old run's input by themselves while no other machine is up. Status says so.
 
 **Found by** an independent tester of recoveries.

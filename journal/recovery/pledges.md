@@ -15,8 +15,7 @@ Only a mirror can be hidden. So the evidence to look for is that no mirror was o
 A plan's **pledge** says that no feed is mirrored. To withdraw it takes two steps: the plan says that it is no longer given, and it binds until four disks have saved that plan.
 A recovery whose latest plan has it given therefore knows every epoch. `model/pledge.pml` checks that, and that three disks would not do.
 
-Three machines are promised to go on if they have the input. Among five or six they do, since `k` is 2 or 3. So the pledge is given from seven machines up, and withdrawn when a mirror is wanted or after 3 s on fewer.
-That delay keeps it through a power cut that reaches some machines first. Three racks allow no `k` above 3, however many machines they have, so they get no pledge.
+Three machines are promised to go on if they have the input. Among five or six they do, since `k` is 2 or 3. So the pledge is given only while `k` is 4 or more, and only among 16 machines or more. Three racks allow no `k` above 3, however many machines they have, so they get no pledge.
 
 The tail's end must be shown too. A power cut under load leaves a last batch on some members: with ten, if six of the nine that are heard have it, it can be neither read nor denied. [Marks](../bugs/586-absent-member-uses-up-a-loss.md) settle that,
 but were not used after a recovery, since etcd may have lost a seal that took unmarked rounds in. Under a pledge such a seal ends only once four disks know that the tail is closed. A tail that every heard disk has open was then never sealed, and its marks count.
@@ -27,7 +26,7 @@ Outputs are not pledged. One that may have hidden epochs is made again as far as
 
 ## What it costs
 
-- If seven or more machines become three within 3 s, the feeds wait for a fourth, or for `forget`. Before, a feed whose head was among the three went on logging, though the graph could read no coded round from the disks.
+- If seven or more of those machines become three at once, the feeds wait for a fourth ([1676](../bugs/1676-feed-of-seven-waits-for-a-fourth.md)). Before, a feed whose head was among the three went on logging, though the graph could read no coded round from the disks.
   Disks that are too full for a plan do not count among the four.
 - A seal without the head waits for four disks to save the plan that closed the tail. They begin to when they fence it. No frame's path has changed.
 - The plan and each tail have a field more, at their ends. A plan of an earlier release has no pledge, and gets one when it is next steered.
@@ -38,6 +37,8 @@ Outputs are not pledged. One that may have hidden epochs is made again as far as
 |---|---|
 | Pledge for runs that have ended too. | Built first. `AnyTwoHistories` failed in 6 seeds: three of seven machines may resume a stopped run. It would also have gained little, since such a run loses no samples, and its outputs stay in doubt. |
 | Go by the count of machines, and not by `k`. | Built first. In seed 215 of `--sources`, three of eleven machines in three racks were left, and waited for a fourth, though `k` was 3. |
+| Pledge from seven machines up, and keep it for 3 s on fewer. | Built first. Two of 2,000 seeds were left with three of seven, and so was a tester. |
+| Let `forget` release it. | Built first, and it gave wrong answers when the forgotten disks returned (1675, 1677). |
 | Pledge from five machines up. | Two failures at once would stop a feed on five, which the promises forbid, and the test of [300](../bugs/300-two-old-disks-and-a-slow-boot.md) begins so. |
 | Go by the tail's width, with no record. | A tail can be left for an epoch that no disk saves, and that one for a mirror. |
 | Note in the plan which rounds a seal takes in. | It is exact, but adds a write to etcd to every change of head. As it is, a tail that was being sealed when the power failed gets no help from its marks. |

@@ -104,7 +104,7 @@ Action define(CLI::App& app) {
       "cannot wait, go on as a new run; the command for that is printed. `tidelock forget` closes the logs without\n"
       "disks that are gone for good, but does not let a run go on.\n\n"
       "One missing disk is waited for too if other machines have restarted, since theirs may be old. Start it, or\n"
-      "`tidelock forget` it, and the runs go on. A run that was under way on seven machines or more does not wait.");
+      "`tidelock forget` it, and the runs go on. A run that was under way on 16 machines or more does not wait.");
   return [options] { return recover(*options); };
 }
 

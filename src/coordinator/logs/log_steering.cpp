@@ -68,7 +68,7 @@ void LogSteering::create_all() {
 }
 
 void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
-  if (log == 0) steer_pledges(plan_, reports_, ensembles_, now_us_);  // Once for all the feeds.
+  if (log == 0) steer_pledges(plan_, reports_, ensembles_);  // Once for all the feeds.
   LogLayout& layout = plan_.logs[log];
   std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
   for (RoundSet* rounds : {&layout.lost, &layout.suspect, &layout.recompute})

@@ -3,7 +3,7 @@
 namespace tidelock {
 namespace {
 
-constexpr std::uint64_t kNarrowPatienceUs = 3'000'000;  // A power cut does not reach all machines at once.
+constexpr std::size_t kLeastPledging = 16;  // Machines in service.
 
 std::size_t count_machines(const Plan& plan, auto is_so) {
   std::size_t count = 0;
@@ -17,47 +17,33 @@ bool is_bystander(const Plan& plan, MachineId id) {
   return plan.pledges.binding.bystanders.contains(plan.machines[id].name);
 }
 
-// One that has been forgotten will never take note of a withdrawal, and is not waited for.
-bool is_left(const Plan& plan, const RunReports& reports, MachineId id) {
-  return plan.machines[id].cores > 0 && reports.cluster().standing(id) != Standing::forgotten;
-}
-
-bool are_too_few_left(const Plan& plan, const RunReports& reports) {
-  return count_machines(plan, [&](MachineId id) { return is_left(plan, reports, id); }) < Code::kLeastCoded;
-}
-
-bool stays_coded(const Plan& plan, const RunReports& reports, const Ensembles& ensembles, std::uint64_t now_us) {
-  const bool is_given = plan.pledges.given.is_coded;
-  if (reports.calling_roll() || reports.alive() < Pledge::kDisks) return is_given && !are_too_few_left(plan, reports);
+bool stays_coded(const Plan& plan, const RunReports& reports, const Ensembles& ensembles) {
+  if (reports.in_service() < kLeastPledging) return false;
+  if (reports.calling_roll() || reports.alive() < Pledge::kDisks) return plan.pledges.given.is_coded;
   return std::ranges::all_of(plan.logs, [&](const LogLayout& log) {
     if (!is_own_feed(log)) return true;
     const Tail& tail = log.tail;
     std::size_t k = ensembles.next_code(log).k;
     if (tail.state != TailState::idle) k = std::min<std::size_t>(k, tail.ensemble.code.k);
     if (tail.successor) k = std::min<std::size_t>(k, tail.successor->ensemble.code.k);
-    const bool has_stayed_narrow = tail.state == TailState::open && tail.ensemble.code.k < Pledge::kDisks &&
-                                   now_us > tail.opened.at + kNarrowPatienceUs;
-    return k >= Pledge::kDisks || (k > 1 && is_given && !has_stayed_narrow);
+    return k >= Pledge::kDisks;
   });
 }
 
+// `forget` is no way round this: such a disk may return, with the pledge still given.
 void release_withdrawn(Plan& plan, const RunReports& reports) {
   Pledges& pledges = plan.pledges;
   const auto knows = [&](MachineId id) { return reports.has_saved(id, pledges.since); };
-  const auto count_others = [&](auto is_so) {
-    return count_machines(plan, [&](MachineId id) { return !is_bystander(plan, id) && is_so(id); });
-  };
-  if (count_machines(plan, knows) >= Pledge::kDisks || are_too_few_left(plan, reports))
-    pledges.binding.is_coded = pledges.given.is_coded;
-  if (count_others(knows) > 0 || count_others([&](MachineId id) { return is_left(plan, reports, id); }) == 0)
+  if (count_machines(plan, knows) >= Pledge::kDisks) pledges.binding.is_coded = pledges.given.is_coded;
+  if (count_machines(plan, [&](MachineId id) { return knows(id) && !is_bystander(plan, id); }) > 0)
     pledges.binding.bystanders = pledges.given.bystanders;
 }
 
 }  // namespace
 
-void steer_pledges(Plan& plan, const RunReports& reports, const Ensembles& ensembles, std::uint64_t now_us) {
+void steer_pledges(Plan& plan, const RunReports& reports, const Ensembles& ensembles) {
   if (plan.unproven || std::ranges::none_of(plan.logs, is_own_feed)) return;
-  Pledge wanted{plan.under_way() && stays_coded(plan, reports, ensembles, now_us)};
+  Pledge wanted{plan.under_way() && stays_coded(plan, reports, ensembles)};
   for (const Machine& machine : plan.machines) {
     if (machine.cores > 0) continue;
     const auto names_it = [&, id = plan.find_machine(machine.name)](const LogLayout& log) {

@@ -1,16 +1,14 @@
 // Gives and withdraws a run's pledge (cluster/pledge.hpp), and says what it allows meanwhile.
 //
-// Three machines are promised to go on by themselves if they have the input. So the feeds are pledged to stay coded
-// only where it takes four shards to read a round, and only while the run is under way: one that has ended
-// may need no input to be resumed, and loses no samples while a recovery waits.
+// While the feeds are pledged to stay coded, three machines that are suddenly alone cannot log them. So that is pledged
+// only in a large cluster, while it takes four shards to read a round, and while the run is under way.
 #pragma once
 
 #include "coordinator/logs/ensembles.hpp"
 
 namespace tidelock {
 
-// `now_us` is by the clock that dates the epochs.
-void steer_pledges(Plan& plan, const RunReports& reports, const Ensembles& ensembles, std::uint64_t now_us);
+void steer_pledges(Plan& plan, const RunReports& reports, const Ensembles& ensembles);
 
 // Whether the log may have an epoch on those machines.
 bool pledge_allows(const Plan& plan, LogId log, const Ensemble& ensemble);

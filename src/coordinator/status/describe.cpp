@@ -68,8 +68,7 @@ void describe_pledge(const Plan& plan, const RunReports& reports, Status& status
   const Awaited awaited = awaited_by_pledge(plan, reports);
   if (awaited == Awaited::nothing) return;
   status.problems.push_back(fmt::format(
-      "the feeds wait for {}, or a recovery could miss their rounds; start one, or `tidelock forget` those that are "
-      "gone for good",
+      "the feeds wait for {}, or a recovery could miss their rounds; start one, or add one",
       awaited == Awaited::fourth_machine ? "a fourth machine to note that so few are left"
                                          : "a worker to note that agents which only coordinated now take work"));
   for (LogId log = 0; log < status.logs.size(); ++log) {

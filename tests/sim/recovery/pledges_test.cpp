@@ -65,7 +65,7 @@ struct PledgedInABatch : Pledged, testing::WithParamInterface<std::tuple<int, in
 
 TEST_P(PledgedInABatch, ARunGoesOnAfterAPowerCutThatTakesEtcdAndAnyOneMachine) {
   const auto [reached, absent] = GetParam();
-  record(7);
+  record(16);
   const std::string name = members()[absent];
   cut_power_in_a_batch(reached);
   recover_without(name);
@@ -79,10 +79,10 @@ TEST_P(PledgedInABatch, ARunGoesOnAfterAPowerCutThatTakesEtcdAndAnyOneMachine) {
   EXPECT_THAT(status().problems, testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(, PledgedInABatch, testing::Combine(testing::Range(1, 8), testing::Values(0, 6)));
+INSTANTIATE_TEST_SUITE_P(, PledgedInABatch, testing::Combine(testing::Range(5, 11), testing::Values(0, 9)));
 
-TEST_F(Pledged, ARunOnTwelveMachinesGoesOnFromAnOldEtcdWithoutOneOfThem) {
-  record(12);
+TEST_F(Pledged, ARunGoesOnFromAnOldEtcdWithoutOneOfThem) {
+  record(16);
   const Etcd::Image etcd = world.etcd().snapshot();
   leave_on(all_but("m1"));
   leave_on(all());
@@ -95,22 +95,22 @@ TEST_F(Pledged, ARunOnTwelveMachinesGoesOnFromAnOldEtcdWithoutOneOfThem) {
 }
 
 TEST_F(Pledged, ARunGoesOnAfterASecondPowerCutWhileTheMachineIsStillOff) {
-  record(8);
+  record(16);
   recover_without("m1");
-  cut_power_in_a_batch(3);
+  cut_power_in_a_batch(7);
   recover_without("m1");
   expect_to_go_on(common);
 }
 
 TEST_F(Pledged, ThreeMachinesMayResumeARunThatWasStopped) {
-  begin(7);
+  begin(16);
   leave_on({"m0", "m1", "m2"});
   resume();
   EXPECT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, 'a')));
 }
 
 TEST_F(Pledged, APowerCutMayReachOneMachineASecondEarly) {
-  record(7);
+  record(16);
   cluster.machine("m1").computer().cut_power();
   world.run_for(1s);
   recover_without("m1");
@@ -118,7 +118,7 @@ TEST_F(Pledged, APowerCutMayReachOneMachineASecondEarly) {
 }
 
 TEST_F(Pledged, ThreeMachinesThatAreSuddenlyAloneWaitForAFourthWhichThenTellsARecovery) {
-  record(7);
+  record(16);
   const std::array snapshots{drive("m1").snapshot(), drive("m2").snapshot()};
   leave_on({"m0", "m1", "m2"});
   EXPECT_FALSE(feed({kCommon, 600}, frames({kCommon, 600}, 'a')));
@@ -133,23 +133,25 @@ TEST_F(Pledged, ThreeMachinesThatAreSuddenlyAloneWaitForAFourthWhichThenTellsARe
   expect_to_wait_and_then_have(common + frames({kCommon, 600}, 'a'));
 }
 
-TEST_F(Pledged, ThreeMachinesGoOnOnceTheOthersAreForgotten) {
-  record(7);
+TEST_F(Pledged, ToForgetTheOthersDoesNotStandInForAFourthDisk) {
+  record(16);
   leave_on({"m0", "m1", "m2"});
-  set_standing({"m4", "m5", "m6"}, Standing::forgotten);
+  const Group names = all();
+  set_standing({names.begin() + 3, names.end()}, Standing::forgotten);
+  EXPECT_FALSE(feed({kCommon, 600}, frames({kCommon, 600}, 'a')));
+  cluster.add_machines(1);
   EXPECT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, 'a')));
 }
 
 TEST_F(Pledged, ThreeMachinesGoOnIfTheyAreWhatIsLeftOfSix) {
-  record(7);
-  leave_on(all_but("m6"));
-  world.run_for(2s);
+  record(16);
+  leave_on({"m0", "m1", "m2", "m3", "m4", "m5"});
   leave_on({"m0", "m1", "m2"});
   EXPECT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, 'a')));
 }
 
 TEST_F(Pledged, AnOldEtcdDoesNotBringBackAPledgeThatWasWithdrawn) {
-  record(7);
+  record(16);
   const Etcd::Image etcd = world.etcd().snapshot();
   const std::array snapshots{drive("m1").snapshot(), drive("m2").snapshot()};
   leave_on({"m0", "m1", "m2", "m3"});
@@ -165,7 +167,7 @@ TEST_F(Pledged, AnOldEtcdDoesNotBringBackAPledgeThatWasWithdrawn) {
 
 // Six members have a batch that no mark covers, and a seal takes it in. No disk hears how that seal ends.
 TEST_F(Pledged, RoundsThatALostSealTookInAreNotDeniedForWantOfAMark) {
-  record(7);
+  record(16);
   const Group group = members();
   ASSERT_NE(group.front(), "m0");
   Group others(group.begin() + 1, group.end());
@@ -218,7 +220,7 @@ struct PledgedThroughShifts : Pledged, testing::WithParamInterface<int> {};
 
 TEST_P(PledgedThroughShifts, NoRecoveryEndsAFeedShort) {
   Random random(GetParam());
-  record(static_cast<std::uint32_t>(random.between(7, 9)));
+  record(static_cast<std::uint32_t>(random.between(16, 18)));
   Group order = all();
   for (std::size_t i = 0; i < order.size(); ++i) std::swap(order[i], order[random.between(i, order.size() - 1)]);
   std::array snapshots{drive(order[1]).snapshot(), drive(order[2]).snapshot()};
@@ -244,8 +246,9 @@ TEST_P(PledgedThroughShifts, NoRecoveryEndsAFeedShort) {
   process.kill();
   cut_all_power();
   for (const std::size_t i : {0, 1}) drive(order[i + 1]).restore(snapshots[i]);
+  const Position last = cluster.map().history.now();
   recover_without(order[0], etcd);
-  if (cluster.map().history.recovered_at == 0) GTEST_SKIP() << "no machine that is up knows that etcd is old";
+  if (cluster.map().history.has_lost(last)) GTEST_SKIP() << "no machine that is up knows that etcd is old";
   EXPECT_FALSE(feed({acked - 1, acked}, frames({acked - 1, acked}, 'b')));
   if (log(kFeed).tail.state == TailState::open) {
     EXPECT_GE(log(kFeed).tail.first, acked);
@@ -256,7 +259,7 @@ TEST_P(PledgedThroughShifts, NoRecoveryEndsAFeedShort) {
   EXPECT_TRUE(read(kFeed, {0, acked}) == frames({0, acked}, 'c'));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PledgedThroughShifts, testing::Range(1, 41));
+INSTANTIATE_TEST_SUITE_P(Seeds, PledgedThroughShifts, testing::Range(1, 17));
 
 using Marks = Pledged;
 

@@ -5,7 +5,6 @@ Five of seven machines go off at once, but not the feed's head. One of them retu
 
 Right: the feed takes input. Seen: it waits for a fourth. With --control two return."""
 # Bug: 1676
-# Open: always
 import os
 import signal
 import sys

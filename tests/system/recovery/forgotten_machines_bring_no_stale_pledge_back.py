@@ -8,7 +8,6 @@ With `three`, four go off, three go on, and two of those are old.
 Right: the run waits for the absent machine. Seen: `read` exits 0 with half the rounds, and other bytes are acknowledged
 for the rest. With --control no disk is old."""
 # Bug: 1675
-# Open: always
 # Cases: three
 import os
 import shutil

@@ -8,7 +8,6 @@ return, and the operator recovers, and forgets the two. No disk is restored.
 Right: the run takes no input. Seen: other bytes are acknowledged for the same rounds, under a clean status.
 With --control the two were workers from the start."""
 # Bug: 1677
-# Open: always
 import os
 import shutil
 import sys
@@ -35,7 +34,10 @@ with Lab() as c:
         c.agent(name)
     forget(c.machines)
     need(c("submit", c.graph, "--rate", "max").returncode == 0, "resume")
-    feed(c, os.urandom(100 * F), 100)
+    alone = c("feed", "dish", "--from", 100, input=os.urandom(100 * F), timeout=15)
+    if alone.returncode != 0:  # It is as right to acknowledge nothing, and to say why.
+        has_acked = any(word.isdigit() and int(word) > 100 for word in alone.stdout.split())
+        sys.exit(int(has_acked or "the feeds wait for a worker" not in " ".join(until(c.status)["problems"])))
 
     power_off(c)
     shutil.rmtree(c.root / "etcd")
