@@ -12,7 +12,7 @@ A receiver flags no outage while the reserve's machine is down, until the outage
 The wait is measured from the outage's first round, and not from the new receiver's start. Otherwise one that starts slowly would wait until the attendant took its antenna for silent.
 
 **Cost.** Nothing tells a dead machine from a paused one. When a head with no warm standby dies, its feed stands for `--hold` and 1.5 s, where it stood for one or two seconds. No further sample is lost by that.
-The first fix had no other limit, and a test with `--hold 120` stood for two minutes. So the wait ends after one, and a longer pause of a head with no warm standby is still flagged.
+For a while the wait ended after a minute, because a test froze a head whose `--hold` was 120 s and wanted flags within 90. That lost the samples of a longer pause, so the limit is gone, and that test's `--hold` is 60 s.
 A refused connection was not taken for proof of death, since a firewall refuses too.
 
-**Test.** `tests/system/sources/paused_head_without_a_standby_keeps_its_samples.py`.
+**Test.** `tests/system/sources/paused_head_without_a_standby_keeps_its_samples.py`, and `tests/system/sources/head_that_pauses_for_over_a_minute_keeps_its_samples.py`.

@@ -11,7 +11,6 @@ constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
-constexpr Duration kLongestPause = 60s;     // Of the last head. A dead one holds the whole graph up for as long.
 constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
@@ -114,8 +113,9 @@ void Forwarder::watch_cluster() {
   waiting_since_ = std::min(waiting_since_, now);
   const bool is_fresh = view_.read_since(now - kStorePatience / 2) || view_.read_since(now - kStorePatience);
   if (!is_fresh && now - waiting_since_ > kStorePatience) store_was_silent_at_ = now;
-  const MachineId reserve = view_.plan().reserve_of(log_);
-  if (reserve != kNoMachine && !view_.plan().machines[reserve].up) reserve_was_down_at_ = now;
+  for (const MachineId id : view_.plan().standing_by(log_)) {
+    if (!view_.plan().machines[id].up) other_was_down_at_ = now;
+  }
 }
 
 bool Forwarder::awaits_store() const {
@@ -142,9 +142,9 @@ bool Forwarder::awaits_standby(Rounds outage) const {
   if (!has_others()) return false;
   if (seen == outages_seen_.end() || awaits_store()) return true;
   const Time now = view_.loop().now();
-  const bool may_wake = now - reserve_was_down_at_ < 2 * kHandOverTime &&
+  const bool may_wake = now - other_was_down_at_ < 2 * kHandOverTime &&
                         backlog_.ready() - outage.first < rounds_in(sequence_.hold + kHandOverTime);
-  return now - seen->second < kHandOverTime + (may_wake ? std::min(sequence_.hold, kLongestPause) : 0s);
+  return now - seen->second < kHandOverTime + (may_wake ? sequence_.hold : 0s);
 }
 
 std::optional<Round> Forwarder::first_held_back() const {

@@ -10,7 +10,7 @@
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
 // machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
-// or a gap of its own while it is losing packets. For a lone gap it asks the standby; see mender.hpp. The last head may
+// or a gap of its own while it is losing packets. For a lone gap it asks the standby; see mender.hpp. A former head may
 // only have paused, and is waited for as long as its receiver can hold samples. No such wait uses up this one's hold.
 #pragma once
 
@@ -52,7 +52,7 @@ class Forwarder {
   };
 
   Round first_awaited_gap() const;
-  bool has_others() const { return view_.plan().standbys.contains(log_) || view_.plan().reserves.contains(log_); }
+  bool has_others() const { return view_.plan().has_other_sources(log_); }
   void watch_cluster();
   bool awaits_store() const;
   void open();
@@ -95,7 +95,7 @@ class Forwarder {
   Time waiting_since_ = kNever;         // For a standby.
   Time stood_by_at_ = -kNever;
   Time store_was_silent_at_ = -kNever;
-  Time reserve_was_down_at_ = -kNever;
+  Time other_was_down_at_ = -kNever;
   EndFinder finder_;
   LogReader reader_;
   Mender mender_;

@@ -21,8 +21,7 @@ void Mender::keep_connected() {
   const Plan& plan = view_.plan();
   const Tail& tail = plan.logs[log_].tail;
   const MachineId self = plan.find_machine(view_.sender_of(log_).machine);
-  const bool has_standby = plan.standbys.contains(log_) || plan.reserves.contains(log_);
-  if (!has_standby || self == kNoMachine || tail.state == TailState::idle) return connection_.reset();
+  if (!plan.has_other_sources(log_) || self == kNoMachine || tail.state == TailState::idle) return connection_.reset();
   const Machine& head = plan.machines[tail.head()];
   const MachineId standby = tail.head() == self ? kNoMachine : self;
   if (std::exchange(standby_, standby) != standby) connection_.reset(), asked_ = {}, answered_.clear();
@@ -61,11 +60,8 @@ void Mender::ask(Rounds gap) {
 }
 
 bool Mender::is_settled(Rounds gap) const {
-  const auto has_answered = [&](MachineId id) {
-    return id == kNoMachine || (answered_.contains(id) && answered_.at(id).covers(gap));
-  };
-  return (has_answered(view_.plan().standby_of(log_)) && has_answered(view_.plan().reserve_of(log_))) ||
-         backlog_.flagged(gap).empty();
+  const auto has_answered = [&](MachineId id) { return answered_.contains(id) && answered_.at(id).covers(gap); };
+  return std::ranges::all_of(view_.plan().standing_by(log_), has_answered) || backlog_.flagged(gap).empty();
 }
 
 void Mender::answer() {

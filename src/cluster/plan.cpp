@@ -140,6 +140,20 @@ const Source* Plan::source_of(const Graph& its_graph, LogId feed) const {
   return its_graph.nodes[its_graph.log(feed).node].is_attended() ? &kAttendant : nullptr;
 }
 
+std::vector<MachineId> Plan::standing_by(LogId log) const {
+  std::vector<MachineId> ids;
+  for (const auto* places : {&standbys, &reserves}) {
+    if (places->contains(log)) ids.push_back(places->at(log));
+  }
+  if (former_sources.contains(log)) ids.insert(ids.end(), former_sources.at(log).begin(), former_sources.at(log).end());
+  return ids;
+}
+
+bool Plan::stands_by(MachineId id, LogId log) const {
+  return standby_of(log) == id || reserve_of(log) == id ||
+         (former_sources.contains(log) && former_sources.at(log).contains(id));
+}
+
 Round Plan::rounds_due(LogId feed, Round read, Duration schedule_age) const {
   constexpr std::size_t kLeadBytes = 256 * kMiB;  // Or a slow graph would let it fill the disk.
   const Round lead_end = read + std::max<Round>(2, kLeadBytes / logs[feed].frame_bytes);
@@ -184,6 +198,8 @@ void check_plan(const Plan& plan) {
     for (const auto& [feed, machine] : *places)
       well_formed(feed < plan.logs.size() && machine < plan.machines.size(), "a plan with a standby on no machine");
   }
+  for (const auto& [feed, ids] : plan.former_sources)
+    well_formed(feed < plan.logs.size() && known({ids.begin(), ids.end()}), "a plan with a source on no machine");
   well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");

@@ -161,13 +161,14 @@ struct Plan : Directory {
   HostLineage as_host;
   GuestLineage as_guest;
   Pledges pledges;
+  std::map<LogId, std::set<MachineId>> former_sources;  // Kept running, since they may have what the head lacks.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
             source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest,
-            pledges)
+            pledges, former_sources)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -202,7 +203,11 @@ struct Plan : Directory {
   RoundSet stretches_wanted() const;
   MachineId standby_of(LogId log) const { return standbys.contains(log) ? standbys.at(log) : kNoMachine; }
   MachineId reserve_of(LogId log) const { return reserves.contains(log) ? reserves.at(log) : kNoMachine; }
-  bool stands_by(MachineId id, LogId log) const { return standby_of(log) == id || reserve_of(log) == id; }
+  std::vector<MachineId> standing_by(LogId log) const;  // The standby, the reserve and the former sources.
+  bool stands_by(MachineId id, LogId log) const;
+  bool has_other_sources(LogId log) const {
+    return standbys.contains(log) || reserves.contains(log) || former_sources.contains(log);
+  }
   // What the cluster starts to supply a feed, or null. Audits, replays and imports have their input already.
   const Source* source_of(const Graph& graph, LogId feed) const;
   // How far a source that can wait is to have got: on schedule, and not much beyond the round that readers have `read`.

@@ -276,6 +276,9 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   renumber(plan.home);
   for (auto& [feed, machine] : plan.standbys) machine = ids[machine];
   for (auto& [feed, machine] : plan.reserves) machine = ids[machine];
+  for (auto& [feed, machines] : plan.former_sources) {
+    for (const MachineId machine : std::exchange(machines, {})) machines.insert(ids[machine]);
+  }
   for (LogLayout& log : plan.logs) {
     for (Segment& segment : log.sealed) renumber_each(segment.holders);
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);

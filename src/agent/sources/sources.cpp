@@ -146,6 +146,12 @@ void Sources::adopt(Jobs receivers) {
   }
 }
 
+// For what it holds. A new one would hold nothing, and nobody may have promised that it can run twice.
+bool Sources::is_only_kept(LogId feed) const {
+  const bool has_a_place = plan_.standby_of(feed) == access_.self || plan_.reserve_of(feed) == access_.self;
+  return !is_head(feed) && !(has_a_place && plan_.standbys.contains(feed));
+}
+
 void Sources::look() {
   drop_outdated();
   for (auto& [job, state] : jobs_) {
@@ -160,8 +166,7 @@ void Sources::look() {
       std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
     if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
     if (state.outdated_at || awaits_predecessor(job)) continue;
-    // One that has no standby is kept for what it holds, but nobody has promised that it can run twice.
-    if (!is_head(job.feeds.front()) && !plan_.standbys.contains(job.feeds.front())) continue;
+    if (is_only_kept(job.feeds.front())) continue;
     if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
   }
 }

@@ -82,6 +82,7 @@ class Sources {
   void make_way_for_standby(const Job& job, const State& state);
   bool may_linger(const Job& job, const State& state) const;
   bool awaits_predecessor(const Job& job) const;
+  bool is_only_kept(LogId feed) const;
   void drop_outdated();
   void look();
   void start(const Job& job, State& state);

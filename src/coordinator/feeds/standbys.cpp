@@ -61,19 +61,23 @@ class Receivers {
     return reports_.latest(id) == nullptr || is_surer_than_head(id) ||
            (on(id).warmth >= Warmth::deaf && !on(id).stays_deaf);
   }
+  bool holds_more_than_head(MachineId id) const {
+    return next_held(id) != kForever && (on(head_).warmth == Warmth::cold || on(head_).warmth == Warmth::deaf);
+  }
 
-  bool has_standby() const { return plan_.standbys.contains(feed_) || plan_.reserves.contains(feed_); }
+  bool has_standby() const { return plan_.has_other_sources(feed_); }
   // A receiver that has no standby gets one for as long as its head is to move.
   bool is_guarded() const { return has_standby() || on(head_).warmth >= Warmth::cold; }
   bool is_to_move(MachineId node) const { return !is_sound(head_) || (node != head_ && is_sound(node)); }
 
   // Of these, the one with which least would be lost.
-  MachineId best_of(std::initializer_list<MachineId> ids) const {
+  MachineId best_of(const std::vector<MachineId>& ids) const {
+    if (ids.empty()) return kNoMachine;
     return *std::ranges::min_element(ids, {}, [&](MachineId id) {
       return std::tuple(!is_of_use(id), !is_warm(id), is_warm(id) ? 0 : next_held(id), !is_sound(id));
     });
   }
-  MachineId best_standby() const { return best_of({plan_.standby_of(feed_), plan_.reserve_of(feed_)}); }
+  MachineId best_standby() const { return best_of(plan_.standing_by(feed_)); }
 
   // Who has to take over at once, or kNoMachine.
   MachineId rescuer() const {
@@ -91,7 +95,8 @@ class Receivers {
     if (head.pid != 0 && head.warmth == Warmth::unsaid && head.follows_a_receiver && !head.is_steady && best != head_ &&
         is_ready(best))
       return best;
-    const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
+    std::vector<MachineId> ids = plan_.standing_by(feed_);
+    ids.insert(ids.begin(), head_);
     for (const MachineId id : ids) {
       if (head.is_starved && is_surer_than_head(id) && on(id).is_steady) return id;
     }
@@ -143,6 +148,25 @@ bool has_had_a_source(const Plan& plan, LogId log) {
 
 void set_place(std::map<LogId, MachineId>& places, LogId feed, MachineId id) {
   id == kNoMachine ? void(places.erase(feed)) : void(places[feed] = id);
+}
+
+// An agent ends its receiver unless the plan has a place for it. A machine that is taken for dead may only have paused.
+// And a head that gives way to one with earlier samples may be alone in having later ones.
+void keep_former_sources(Plan& plan, const RunReports& reports, LogId feed) {
+  const Tail& tail = plan.logs[feed].tail;
+  if (!tail.is_being_sealed() && !plan.former_sources.contains(feed)) return;
+  const Receivers receivers(plan, reports, feed);
+  std::set<MachineId>& kept = plan.former_sources[feed];
+  const bool is_rescued = kept.contains(receivers.rescuer()) && receivers.next_held(tail.head()) != kForever;
+  for (const MachineId id : plan.standing_by(feed)) {
+    if (!plan.machines[id].up) kept.insert(id);
+  }
+  std::erase_if(kept, [&](MachineId id) {
+    if (id == tail.head()) return tail.state == TailState::open;
+    return !receivers.may_have_what_head_lacks(id) && !receivers.holds_more_than_head(id);
+  });
+  if (tail.is_being_sealed() && (!plan.machines[tail.head()].up || is_rescued)) kept.insert(tail.head());
+  if (kept.empty()) plan.former_sources.erase(feed);
 }
 
 // Any source that is still running will do, such as that of the last head.
@@ -198,17 +222,12 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     const auto& [feed, machine] = place;
     return !wants_one(feed) && !(has_source(feed) && Receivers(plan, reports, feed).may_have_what_head_lacks(machine));
   });
+  std::erase_if(plan.former_sources, [&](const auto& places) { return !has_source(places.first); });
   for (LogId feed = 0; plan.under_way() && graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
     if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
-    // A machine that is taken for dead may only have paused. It ends its receiver unless the plan has a place for it.
-    // But a reserve that has yet to find a new coordinator may have the only samples.
-    const MachineId reserve = plan.reserve_of(feed);
-    const bool is_unheard = reserve != kNoMachine && plan.machines[reserve].up && reports.latest(reserve) == nullptr;
-    if (tail.is_being_sealed() && !plan.machines[tail.head()].up && has_source(feed) && !is_unheard &&
-        !Receivers(plan, reports, feed).is_of_use(reserve))
-      plan.reserves[feed] = tail.head();
+    if (has_source(feed)) keep_former_sources(plan, reports, feed);
   }
   if (plan.options.sources.empty() || reports.calling_roll()) return;
 
@@ -304,8 +323,7 @@ bool has_samples(const Plan& plan, const RunReports& reports, MachineId id, LogI
 }
 
 bool must_hand_over(const Plan& plan, const RunReports& reports, LogId log) {
-  return (plan.standbys.contains(log) || plan.reserves.contains(log)) &&
-         Receivers(plan, reports, log).rescuer() != kNoMachine;
+  return plan.has_other_sources(log) && Receivers(plan, reports, log).rescuer() != kNoMachine;
 }
 
 // A standby goes first, while the head has all that it does. Only reports of the present plan count, since a source

@@ -1,7 +1,7 @@
 // A receiver holds what is not yet acknowledged, and that dies with it. So a feed may have a second source, on the
 // machine where its head would go next, and then the head goes nowhere else. To move it for any other reason, the
 // standby moves first. A source that is being replaced is kept as a reserve, until the standby is warm.
-// So is that of a head that was taken for dead, until the next head gets samples.
+// Those of all machines that were taken for dead are kept too, until a head gets samples.
 #pragma once
 
 #include "coordinator/facts/run_reports.hpp"

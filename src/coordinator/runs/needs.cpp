@@ -64,9 +64,10 @@ void Lister::list_logs(const Progress& progress) {
     Whereabouts seen{is_complete(layout, list_.logs.emplace_back(count_log(plan_, reports_, progress, log)))};
     for (const Holder& holder : layout.tail.as_segment().holders) seen.holders.add(holder.machine);
     // A standby that is leaving is kept until the next is warm, unless that one is in trouble.
-    if (const MachineId reserve = plan_.reserve_of(log); reserve != kNoMachine && plan_.standbys.contains(log)) {
+    for (const MachineId kept : plan_.standing_by(log)) {
+      if (!plan_.standbys.contains(log) || kept == plan_.standby_of(log)) continue;
       const SourceReport* next = reports_.source(plan_.standby_of(log), log);
-      if (next == nullptr || (next->failure.empty() && !next->stays_deaf)) seen.holders.add(reserve);
+      if (next == nullptr || (next->failure.empty() && !next->stays_deaf)) seen.holders.add(kept);
     }
     for (const Segment& segment : layout.sealed) {
       for (const Holder& holder : segment.holders) seen.holders.add(holder.machine);

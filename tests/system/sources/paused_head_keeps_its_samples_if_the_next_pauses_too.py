@@ -2,7 +2,6 @@
 """A feed has no standby. Its head's agent pauses, and then that of the next head. Both are back well within --hold, and
 the first receiver has held every sample. With --control only the first pauses."""
 # Bug: 1478
-# Open: always
 import os
 import signal
 import sys

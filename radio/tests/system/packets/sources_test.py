@@ -11,9 +11,9 @@ from radio_support.scratch import Run, named, tidelock
 
 
 class Receivers(Case):
-    def start(self, standby):
+    def start(self, standby, hold=120):
         self.group = (f"239.78.{os.getpid() >> 8 & 255}.{os.getpid() & 255}", 7148)
-        command = f"tidelock receive --listen {self.group[0]}:7148 --station 0 --interface lo --hold 120 " + " ".join(map(str, VDIF))
+        command = f"tidelock receive --listen {self.group[0]}:7148 --station 0 --interface lo --hold {hold} " + " ".join(map(str, VDIF))
         graph = GRAPH.replace('stage = "input"', f'stage = "input", source = "{command}"' + ", standby = false" * (not standby))
         self.cluster = Run(self.file("graph.toml", graph.encode()), self.scratch / "cluster", "--machines", 5)
         self.addCleanup(self.cluster.close)
@@ -77,7 +77,7 @@ class Receivers(Case):
         self.assertIsNone(status["inputs"][0]["standby"])
 
     def test_without_one_the_time_between_is_flagged_and_counted(self):
-        self.start(standby=False)
+        self.start(standby=False, hold=60)  # A frozen head is waited for as long as that.
         self.start_digitiser()
         before = len(self.flagged_rounds())
         dish = self.await_dish(lambda dish: dish["flagged"] == before)
