@@ -8,6 +8,12 @@ constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kDiskPoll = 1ms;
 constexpr Duration kPressMemory = 1s;
 constexpr std::size_t kBackgroundJobs = 2;
+constexpr std::uint64_t kMostDueBytes = 256 * kMiB;  // A repair that was held up does not make all of that good.
+
+LogAccess urgently(LogAccess access) {
+  access.urgent = true;
+  return access;
+}
 
 Rounds first_gap(const RoundSet& has, const RoundSet& wanted, Round from) {
   for (const Rounds run : wanted.runs()) {
@@ -18,6 +24,9 @@ Rounds first_gap(const RoundSet& has, const RoundSet& wanted, Round from) {
 }
 
 }  // namespace
+
+Repairer::Job::Job(LogAccess access, LogId log)
+    : urgent(access.urgent), gatherer(access, log), unthrottled(urgently(access), log) {}
 
 Repairer::Repairer(const LogHost& host, HeldLogs& logs)
     : host_(host), logs_(logs), ticker_(host.access.loop, kLookPeriod, [this] { look(); }) {}
@@ -31,7 +40,9 @@ void Repairer::undo(LogId log, CopyId id) {
 void Repairer::look() {
   std::erase_if(pressed_until_, [&](const auto& each) { return each.second < host_.access.loop.now(); });
   for (auto& [key, job] : jobs_) job.needed = false;
+  std::set<LogId> paced;
   for (auto& [log, held] : logs_) {
+    const Tail& tail = host_.access.directory.logs[log].tail;
     for (const Duty& duty : held.duties()) {
       const Replica* replica = held.replica(duty.id());
       if (!replica->loaded() || replica->durable().covers(duty.kept)) continue;
@@ -42,11 +53,29 @@ void Repairer::look() {
       Job& job = jobs_.try_emplace(key, access, log).first->second;
       job.needed = true;
       job.holds_log_up = duty.urgent;
+      if (!job.urgent && tail.state == TailState::open && tail.ensemble.code.is_mirror() &&
+          duty.segment.code.is_mirror() &&
+          replica->durable().missing(duty.kept).count() * replica->format().record_bytes() > kLogBatchBytes)
+        paced.insert(log);
     }
   }
+  std::erase_if(paces_, [&](const auto& pace) { return !paced.contains(pace.first); });
+  for (const LogId log : paced) watch_growth(log);
   std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
   std::erase_if(begun_from_nothing_, [&](const Key& key) { return !jobs_.contains(key); });
   start_jobs();
+}
+
+void Repairer::watch_growth(LogId log) {
+  Pace& pace = paces_.try_emplace(log, host_.access, log).first->second;
+  if (std::exchange(pace.is_asking, true)) return;
+  const std::uint64_t frame_bytes = host_.access.directory.logs[log].frame_bytes;
+  pace.prober.ask_end([&pace, frame_bytes](std::optional<LogReader::End> end) {
+    pace.is_asking = false;
+    if (!end) return;
+    const Round grown = end->committed - std::min(end->committed, std::exchange(pace.end, end->committed));
+    pace.due_bytes = std::min(kMostDueBytes, pace.due_bytes + grown * frame_bytes);
+  });
 }
 
 // They take turns, or a few that keep timing out would starve the others.
@@ -127,17 +156,23 @@ bool Repairer::finds_room(Job& job, const Replica& replica, const Duty& duty) co
 void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
   Segment segment = duty.segment;
   std::erase(segment.holders, Holder{host_.access.self, duty.shard});
-  job.gatherer.gather(
-      segment, gap, duty.shard,
-      [this, key, &job, gap, k = duty.shard == kWhole ? 1 : segment.code.k](const Frames& frames, Round next_held) {
-        Replica* replica = logs_.at(key.first).replica(key.second);
-        if (replica != nullptr) replica->store(frames.first, frames.records);
-        if (job.room) *job.room -= std::min<std::uint64_t>(*job.room, frames.records.size());
-        job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();
-        if (job.urgent) return step(key, job);
-        host_.throttle->spend(frames.records.size() * k);  // To make one shard, it may have been sent k.
-        host_.throttle->when_allowed(job.life.guard([this, key, &job] { step(key, job); }));
-      });
+  const auto is_behind = [this, log = key.first] {
+    return paces_.contains(log) && paces_.at(log).due_bytes >= kLogBatchBytes;
+  };
+  (is_behind() ? job.unthrottled : job.gatherer)
+      .gather(segment, gap, duty.shard,
+              [this, key, &job, gap, is_behind, k = duty.shard == kWhole ? 1 : segment.code.k](const Frames& frames,
+                                                                                               Round next_held) {
+                Replica* replica = logs_.at(key.first).replica(key.second);
+                if (replica != nullptr) replica->store(frames.first, frames.records);
+                if (job.room) *job.room -= std::min<std::uint64_t>(*job.room, frames.records.size());
+                job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();
+                if (const auto pace = paces_.find(key.first); pace != paces_.end())
+                  pace->second.due_bytes -= std::min<std::uint64_t>(pace->second.due_bytes, frames.records.size());
+                if (job.urgent || is_behind()) return step(key, job);
+                host_.throttle->spend(frames.records.size() * k);  // To make one shard, it may have been sent k.
+                host_.throttle->when_allowed(job.life.guard([this, key, &job] { step(key, job); }));
+              });
 }
 
 }  // namespace tidelock

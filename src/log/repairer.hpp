@@ -6,6 +6,7 @@
 
 #include "log/gatherer.hpp"
 #include "log/held_log.hpp"
+#include "log/reader.hpp"
 
 namespace tidelock {
 
@@ -28,11 +29,12 @@ class Repairer {
  private:
   using Key = std::pair<LogId, CopyId>;
   struct Job {
-    Job(LogAccess access, LogId log) : urgent(access.urgent), gatherer(access, log) {}
+    Job(LogAccess access, LogId log);
     bool urgent;  // It is not throttled.
     Gatherer gatherer;
-    Round cursor = 0;  // Moves past gaps that nobody could fill, so that they do not hide those after them.
-    Booking room;      // For the rest, while it is active.
+    Gatherer unthrottled;  // For the batches by which it keeps pace.
+    Round cursor = 0;      // Moves past gaps that nobody could fill, so that they do not hide those after them.
+    Booking room;          // For the rest, while it is active.
     Time resume_at{};
     bool holds_log_up = false;  // It is closed meanwhile, so this waits for no turn.
     bool active = false;
@@ -40,6 +42,16 @@ class Repairer {
     Lifetime life;
   };
 
+  // A mirror's missing copy is made at least as fast as its log grows, so it takes no longer than the outage did.
+  struct Pace {
+    Pace(LogAccess access, LogId log) : prober(access, log) {}
+    LogReader prober;
+    bool is_asking = false;
+    Round end = kForever;         // The log's, when last asked.
+    std::uint64_t due_bytes = 0;  // By which it has outgrown the repair.
+  };
+
+  void watch_growth(LogId log);
   void start_jobs();
   void step(Key key, Job& job);
   bool finds_room(Job& job, const Replica& replica, const Duty& duty) const;
@@ -49,6 +61,7 @@ class Repairer {
   const LogHost& host_;
   HeldLogs& logs_;
   std::map<Key, Job> jobs_;
+  std::map<LogId, Pace> paces_;
   std::map<Key, Time> pressed_until_;
   std::set<Key> begun_from_nothing_;
   std::uint64_t leaving_bytes_ = 0;
