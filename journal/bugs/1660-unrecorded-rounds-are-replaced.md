@@ -1,10 +1,14 @@
 # 1660: Rounds that their record lacks are replaced while their holders are away
 
-**Open.** A stage's first frame names its machine. That machine restarts within the first stretch. When the run has ended, the three machines with round 0, of seven, are off for some seconds. Round 0 then has other bytes, for good. The run is `done`, and status is clean.
+A stage's first frame names its machine. That machine restarts within the first stretch. When the run has ended, the three machines with round 0, of seven, are off for some seconds. Round 0 then has other bytes, for good. The run is `done`, and status is clean.
 
 **Promise.** A saved round is never changed, and machines that are merely away cost no round.
 
 **Cause.** `recorded_rounds` counts a whole stretch if any record of it is up, and the last stretch of a live run though it has none. But a node that moves forgets the beginning of its stretch. So `awaited_originals` does not wait, and the rounds pass by a trial, both runs of which are on one machine. The first fix of [1400](1400-recomputation-replaces-saved-rounds.md) waited.
+
+**Fix.** Rounds are computed again while a holder is away only if the node has had one process, on one machine, and its record of them is up. Such a record is whole. Otherwise they wait.
+
+**Cost.** A live run's node mostly moves in the very failure that takes the holders, so a sound plugin's old rounds wait again: see [1400](1400-recomputation-replaces-saved-rounds.md).
 
 **Test.** `tests/system/logs/unrecorded_rounds_wait_for_their_holders.py`.
 

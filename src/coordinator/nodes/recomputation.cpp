@@ -63,19 +63,20 @@ Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, con
   return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
 
-// The rounds of the stretches that a machine which is up has the node's record of, or that have yet to leave one.
+// The rounds of which a machine that is up surely has the first fingerprints. A node that moves or is restarted may
+// forget the beginning of its stretch, and no report says which records are short.
 RoundSet recorded_rounds(const Plan& plan, const Recomputation::Facts& facts, NodeId node) {
+  if (facts.progress.processes[node] != 1 || plan.moved_in.contains(node)) return {};
   const Stretches stretches{plan.stride, facts.cuts.shape().offset[node]};
   const RoundSet& found = facts.stretches.records_of(node);
   RoundSet rounds;
   for (const Rounds run : found.runs()) {
     if (run.end < kUnfinished) rounds.add({stretches.end_of(run.first - 1), stretches.end_of(run.end - 1)});
   }
-  Round reached = 0;
+  Round reached = facts.progress.furthest[node];
   for (const std::uint32_t output : facts.graph.nodes[node].outputs)
     reached = std::max(reached, facts.progress.committed(facts.graph.log_of_output(output)));
-  if (!plan.ended() || found.end() > kUnfinished)
-    rounds.add({stretches.end_of(stretches.containing(reached) - 1), kForever});
+  if (found.end() > kUnfinished) rounds.add({stretches.end_of(stretches.containing(reached) - 1), kForever});
   return rounds;
 }
 

@@ -105,6 +105,22 @@ TEST_F(PluginsOutput, WithNoRecordItMustComeOutTheSameTwice) {
   expect_caught(1900);
 }
 
+TEST_F(PluginsOutput, ATrialEndsWhereItsInputIsLost) {
+  observe(3);
+  const RunId run = cluster.plan().run;
+  cut_all_power();
+  for (SimMachine& each : cluster.machines()) {
+    Drive::Image image = each.computer().drive().snapshot();
+    image.at(LogFileName{kFeed, 0, 0}.path(run))[300 * RecordFormat(run, kFeed, 0, kFrameBytes).record_bytes()] ^= 1;
+    std::erase_if(image, [&](const auto& file) { return file.first.starts_with(StretchStore::folder(run) + "/1-"); });
+    each.computer().drive().restore(image);
+  }
+  erase_output(false);
+  EXPECT_TRUE(read(kOutput, {0, 300}) == saved.substr(0, 300 * kFrameBytes));
+  EXPECT_TRUE(read(kOutput, {600, kEnd}) == saved.substr(600 * kFrameBytes))
+      << testing::PrintToString(status().problems);
+}
+
 struct SoundPlugin : PluginsOutput, testing::WithParamInterface<bool> {};
 
 TEST_P(SoundPlugin, ErasedOutputComesBack) {
@@ -121,9 +137,10 @@ TEST_P(SoundPlugin, ErasedOutputComesBackWithoutRecords) {
   expect_mended();
 }
 
-TEST_P(SoundPlugin, OutputDoesNotWaitForHoldersThatAreAway) {
+// For a run whose node has moved, see tests/system/logs/sound_plugins_output_does_not_wait_for_its_holders.py.
+TEST_F(PluginsOutput, OutputDoesNotWaitForHoldersThatAreAway) {
   observe(7);
-  if (GetParam()) stop();
+  stop();
   switch_holders_off();
   expect_mended();
 }

@@ -6,7 +6,6 @@ A recording with --retain has a sound plugin, and a pin that trimming has passed
 Right: the retained rounds come back, and new ones are saved. Seen: the graph stands for good at the end of the pin.
 With --control there is no pin."""
 # Bug: 1663
-# Open: always
 import os
 import subprocess
 import sys

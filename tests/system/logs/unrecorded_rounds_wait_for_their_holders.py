@@ -7,7 +7,6 @@ record of it lacks the beginning. The run ends. Of seven machines, the three wit
 Right: no read gives other bytes. Seen: round 0 is replaced, for good, under a clean status. With --control the machine
 does not restart."""
 # Bug: 1660
-# Open: always
 import subprocess
 import sys
 
