@@ -1,0 +1,11 @@
+# 1696: Two bad frame numbers cost the rest of a live second, or of a capture
+
+**Open.** In a stream whose rate has been borne out, a bit of the frame number sticks for two packets. A live receiver then drops the rest of that second: 88 sound packets of 100. A capture ends there with exit code 2, and is told to change its rate. So does one whose first second counts on, even by one frame.
+
+**Promise.** `receive` logs each packet's samples in the round of its stamp, and flags only what is missing (docs/digitisers.md).
+
+**Cause.** New with the fix of 1623. `VdifRateCheck::see` sets `overrun_second_` for any number beyond the rate that follows on from the last, and clears it only two seconds on. `Quarantine::check_rate` gives its verdict on the first second before that, and `misfit_of` does not ask `may_have_slipped`.
+
+**Test.** `radio/tests/system/packets/two_bad_frame_numbers_cost_no_other_packet.py`
+
+**Found by** a tester of the fixes to the inputs.
