@@ -9,6 +9,7 @@ An order may also be late on its way from the coordinator to etcd, so that the n
 
 At first the book went with its coordinator. A command that was still running gave its order to the next, which did not know what the last had taken meanwhile.
 So a command now keeps its ticket, and the cluster's record has the last 64 orders, each written together with its effect. A recovery takes them from the disks' copies of that record.
+Tickets first went by the map's position alone. That goes back when etcd is lost, and two seeds showed an order that was then overtaken however often it was given.
 
 **Rejected.** To fail every order whose coordinator has changed would fail commands in each failover. The clients' clocks do not agree. The version of the map that the client had seen does not move when the later order changes nothing, as when a pin is given again.
 Failing every order that any later one has passed would fail commands that merely run side by side.

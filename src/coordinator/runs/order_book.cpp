@@ -50,13 +50,21 @@ bool OrderBook::Entry::undoes(const Entry& later) const {
   }
 }
 
+// The map's position goes back when etcd is lost, and the clock may. So a ticket has its place in the book at once, and
+// the next is drawn beyond all that are known.
 Ticket OrderBook::draw(const ClusterRecord& map, Duration unix_time) {
-  drawn_ = std::max({static_cast<std::uint64_t>(std::max(unix_time, 0ns) / 1us), map.last_order + 1, drawn_ + 1});
-  return {map.history.now(), drawn_};
+  Ticket last = entries_.empty() ? Ticket{} : entries_.rbegin()->first;
+  if (!map.orders.empty()) last = std::max(last, map.orders.back().ticket);
+  const auto now_us = static_cast<std::uint64_t>(std::max(unix_time, 0ns) / 1us);
+  drawn_ = std::max({now_us, map.last_order + 1, drawn_ + 1, last.number + 1});
+  const Ticket ticket{std::max(map.history.now(), last.drawn_at), drawn_};
+  entries_.try_emplace(ticket);
+  if (entries_.size() > kMostEntries) entries_.erase(entries_.begin());
+  return ticket;
 }
 
 void OrderBook::enter(const Request& order, const Subject& subject) {
-  if (const auto own = entries_.find(order.ticket); own != entries_.end()) {
+  if (const auto own = entries_.find(order.ticket); own != entries_.end() && own->second.ticket == order.ticket) {
     if (subject.other_run.empty()) return;  // A pin's other half is known only while its run is open, and has it.
     own->second.other_run = hash_of(subject.other_run);
     own->second.other_pin = hash_of(subject.other_pin);
