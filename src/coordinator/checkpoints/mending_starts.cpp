@@ -8,7 +8,10 @@ RoundSet wanting(const Plan& plan, const LogLayout& output) {
   rounds.add(output.lost);
   rounds.add(output.suspect);
   for (const Segment& segment : output.sealed) {
-    if (!plan.any_up(segment.holders)) rounds.add(output.kept(segment.rounds));
+    // Those that are up may have been added for other rounds of it, which were computed again first.
+    const auto is_down = [&](const Holder& holder) { return !plan.machines[holder.machine].up; };
+    if (!plan.any_up(segment.holders) || std::ranges::count_if(segment.holders, is_down) >= 2)
+      rounds.add(output.kept(segment.rounds));
   }
   return rounds;
 }

@@ -7,7 +7,6 @@ off. The others have the pinned input and the guest's records.
 Right: the guest's rounds within the pin can be read. Seen: mostly they are not computed. With --control the recording
 trims nothing."""
 # Bug: 1665
-# Open: by timing
 import sys
 
 from support.lab import need, power_off, status, until
