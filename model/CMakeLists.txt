@@ -34,13 +34,3 @@ check_model(CountingMachinesAndNotShardsShowsAFragileRound outlasts_faults ${sma
             -DBUG_COUNT_MACHINES_AND_NOT_SHARDS)
 check_model(CountingAbsenceAsALossLosesARound kept_by_the_seal ${small_coded} -DBUG_COUNT_ABSENCE_AS_A_LOSS)
 check_model(SeekingNoWitnessesLosesARound kept_by_the_seal ${small_coded} -DBUG_SEEK_NO_WITNESSES)
-
-function(check_pledge name)
-  check_model(${name} ${ARGN})
-  set_tests_properties(LogModel.${name} PROPERTIES ENVIRONMENT MODEL=pledge)
-endfunction()
-
-check_pledge(APledgeShowsThatNoEpochIsHidden holds)
-check_pledge(TellingThreeDisksOfAWithdrawalHidesAnEpoch hides_no_epoch -DDISKS=3)
-check_pledge(MirroringAtOnceHidesAnEpoch hides_no_epoch -DBUG_MIRROR_AT_ONCE)
-check_pledge(PledgingBesideAMirrorHidesAnEpoch hides_no_epoch -DBUG_PLEDGE_BESIDE_A_MIRROR)

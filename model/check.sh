@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
-# Explores every state of the log's model, or of the one that MODEL names.
+# Explores every state of the log's model.
 #   check.sh holds [-DSWITCH...]      passes if no promise can be broken
 #   check.sh PROMISE [-DSWITCH...]    passes if that promise is broken, and prints the last steps that led there
 set -euo pipefail
-model=${MODEL:-log}.pml
 expected=$1
 shift
 
@@ -12,7 +11,7 @@ trap 'rm -rf "$scratch"' EXIT
 cp "$(dirname "$0")"/*.pml "$scratch"
 cd "$scratch"
 
-spin "$@" -a "$model"
+spin "$@" -a log.pml
 # A broken promise is found in less time than the optimiser takes.
 [[ $expected == holds ]] && level=2 || level=0
 # Every step touches shared state, so partial order reduction would only cost time.
@@ -24,5 +23,5 @@ if [[ $expected == holds ]]; then
   grep -q 'errors: 0' result && ! grep -qE 'too small|not completed' result
 else
   grep -q "assertion violated $expected " result
-  spin "$@" -t -p "$model" | grep -E 'proc +[0-9]+ ' | tail -n 200
+  spin "$@" -t -p log.pml | grep -E 'proc +[0-9]+ ' | tail -n 200
 fi

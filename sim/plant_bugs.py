@@ -197,7 +197,7 @@ OPERATORS_BUGS = {
 # These need a recovery that hears only disks that are behind.
 SHIFTS_BUGS = {
     "reopen a feed whose end absent machines may hide": (
-        "coordinator/logs/proof.cpp", "may_hide_input(plan, cluster, true)", "false"),
+        "coordinator/logs/proof.cpp", "cluster.may_hide_epochs_since(plan.served.sequence)", "false"),
 }
 
 ANALYSTS_BUGS = {

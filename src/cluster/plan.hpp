@@ -15,7 +15,6 @@
 #include "cluster/late_start.hpp"
 #include "cluster/lineage.hpp"
 #include "cluster/peaks.hpp"
-#include "cluster/pledge.hpp"
 #include "cluster/rerun.hpp"
 #include "core/source.hpp"
 #include "graph/stretch.hpp"
@@ -160,7 +159,6 @@ struct Plan : Directory {
   bool host_was_rescheduled = false;          // Of a guest, whose schedule is its host's.
   HostLineage as_host;
   GuestLineage as_guest;
-  Pledges pledges;
   std::map<LogId, std::set<MachineId>> former_sources;  // Kept running, since they may have what the head lacks.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
@@ -168,7 +166,7 @@ struct Plan : Directory {
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
             source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest,
-            pledges, former_sources)
+            former_sources)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

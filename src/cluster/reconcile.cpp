@@ -152,7 +152,6 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
     const LogLayout& theirs = other.logs[id];
     absorb_trim(plan, other, id);
     const bool same_tail = log.tail.epoch == theirs.tail.epoch && log.tail.state != TailState::idle;
-    if (other.seen.includes(log.tail.opened.in)) log.tail.was_never_sealed &= same_tail && theirs.tail.was_never_sealed;
     for (Segment& segment : log.sealed) {
       if (const Segment* same = theirs.find_segment(segment.epoch)) unite(segment.holders, same->holders);
     }
@@ -271,7 +270,6 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   Plan plan = file.plan;
   plan.machines = cluster.machines;
   plan.may_lack_graph = false;
-  note_unsealed_tails(plan);
   renumber(plan.placement);
   renumber(plan.home);
   for (auto& [feed, machine] : plan.standbys) machine = ids[machine];
@@ -340,7 +338,6 @@ void absorb(Plan& plan, Plan other, Sequence at) {
   // It may yet turn out to be a fork, whose retention was never meant for these rounds.
   absorb_orders(plan, other, !has_unknown_tail(other, plan));
   absorb_pins(plan, other);
-  absorb_pledges(plan, other, at);
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);
     const bool is_in_doubt = may_have_had_other_input(other, plan);

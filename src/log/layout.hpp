@@ -106,9 +106,8 @@ struct Tail {
   EpochStart opened;
   std::optional<Successor> successor;
   std::optional<Epoch> predecessor;  // If it was that epoch's successor. What was committed there is committed here.
-  bool was_never_sealed = false;     // Once recovered: a pledge shows that etcd has lost no seal that took rounds in.
   TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, seen_on, opened,
-            successor, predecessor, was_never_sealed)
+            successor, predecessor)
   TL_EARLIER_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened,
                     successor, predecessor)
   bool operator==(const Tail&) const = default;

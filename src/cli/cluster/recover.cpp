@@ -25,8 +25,7 @@ void tell_of_absent_disks(const ClusterMap& map) {
     }
   }
   if (map.unheard.size() >= 2) fmt::print("a run, a stop or a deletion that only those disks knew of is missing\n");
-  const auto goes_on = [&](const auto& run) { return run.second.pledges.given.is_coded; };
-  if (map.awaits_lone_disk() && std::ranges::none_of(map.runs, goes_on))
+  if (map.awaits_lone_disk())
     fmt::print("  others have restarted, and may have old disks, so the runs wait until it is started or forgotten\n");
 }
 
@@ -104,7 +103,7 @@ Action define(CLI::App& app) {
       "cannot wait, go on as a new run; the command for that is printed. `tidelock forget` closes the logs without\n"
       "disks that are gone for good, but does not let a run go on.\n\n"
       "One missing disk is waited for too if other machines have restarted, since theirs may be old. Start it, or\n"
-      "`tidelock forget` it, and the runs go on. A run that was under way on 16 machines or more does not wait.");
+      "`tidelock forget` it, and the runs go on.");
   return [options] { return recover(*options); };
 }
 

@@ -65,10 +65,8 @@ std::vector<MachineId> RunReports::unheard() const {
 // One of those may be here, and old.
 bool RunReports::may_hide_epochs() const { return unheard().size() >= 2 || cluster_.awaits_lone_disk(); }
 
-std::vector<MachineId> RunReports::may_hide_end_of(const Plan& plan, LogId log) const {
-  if (!plan.logs[log].tail.recovered) return {};
-  const bool may_hide = plan.logs[log].is_feed ? may_hide_input(plan, cluster_, false) : may_hide_epochs();
-  return may_hide ? unheard() : std::vector<MachineId>{};
+std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
+  return tail.recovered && may_hide_epochs() ? unheard() : std::vector<MachineId>{};
 }
 
 }  // namespace tidelock

@@ -103,8 +103,8 @@ class RunReports {
 
   std::vector<MachineId> unheard() const;  // By the last recovery, and not forgotten.
   bool may_hide_epochs() const;
-  // Those, if they could have gone on from that log's tail without the others' knowledge.
-  std::vector<MachineId> may_hide_end_of(const Plan& plan, LogId log) const;
+  // Those, if they could have gone on from this tail without the others' knowledge.
+  std::vector<MachineId> may_hide_end_of(const Tail& tail) const;
 
  private:
   const RunReport* share_in(const Report* report) const { return report == nullptr ? nullptr : report->share_of(run_); }

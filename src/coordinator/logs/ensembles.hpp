@@ -33,7 +33,6 @@ class Ensembles {
   std::size_t least_machines(const LogLayout& log) const { return Code::least_machines(log.is_feed, in_service_); }
   // Whether enough machines take work, in enough racks, for an epoch to be opened.
   bool can_open(const LogLayout& log) const { return reports_.seats().can_open(log.is_feed, in_service_); }
-  Code next_code(const LogLayout& log) const { return code_for(log, seats_for(log)); }
 
  private:
   bool has_room(MachineId id) const { return reports_.takes_work(id) && !reports_.short_of_disk(id); }

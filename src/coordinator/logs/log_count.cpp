@@ -61,7 +61,7 @@ LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& 
     count.is_full &= std::ranges::all_of(tail.ensemble.members, has_its_disk);
   }
 
-  const bool is_hidden = !reports.may_hide_end_of(plan, log).empty();
+  const bool is_hidden = !reports.may_hide_end_of(tail).empty();
   const bool is_in_doubt = layout.catching_up() || (tail.recovered && tail.is_being_sealed());
   count.may_have_more = is_in_doubt && !reports.unheard().empty() && !is_hidden;
   // The seal that ends every run is no news.

@@ -2,7 +2,6 @@
 
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/evidence.hpp"
-#include "coordinator/logs/pledges.hpp"
 
 namespace tidelock {
 namespace {
@@ -68,7 +67,6 @@ void LogSteering::create_all() {
 }
 
 void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
-  if (log == 0) steer_pledges(plan_, reports_, ensembles_);  // Once for all the feeds.
   LogLayout& layout = plan_.logs[log];
   std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
   for (RoundSet* rounds : {&layout.lost, &layout.suspect, &layout.recompute})
@@ -149,7 +147,6 @@ void LogSteering::name_successor(LogId log, MachineId laggard) {
   Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), is_needed(tail.head(), log), laggard);
   if (ensemble.head() != tail.ensemble.head() || ensemble.includes(laggard))
     return void(tail.state = TailState::sealing);
-  if (!pledge_allows(plan_, log, ensemble)) return;
   tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
 }
 
@@ -181,16 +178,14 @@ Epoch LogSteering::epoch_numbered(std::uint32_t number) const {
 void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   if (layout.tail.recovered) {
-    const bool hidden = !reports_.may_hide_end_of(plan_, log).empty();
+    const bool hidden = !reports_.may_hide_end_of(layout.tail).empty();
     if (hidden && !gives_up_waiting(remedy)) return;
     begin_next_epoch(log, layout.tail.first, hidden && remedy == Remedy::catch_up);
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
   if (!ensembles_.can_open(layout)) return;
   const MachineId place = beside(log);
-  Ensemble ensemble = ensembles_.choose(layout, place, is_needed(place, log));
-  if (!pledge_allows(plan_, log, ensemble)) return;
-  layout.tail.ensemble = std::move(ensemble);
+  layout.tail.ensemble = ensembles_.choose(layout, place, is_needed(place, log));
   layout.tail.epoch = epoch_numbered(number_of(layout.tail.epoch));
   layout.tail.opened = this_moment(log);
   layout.tail.state = TailState::open;
@@ -241,13 +236,12 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
       (layout.is_feed && !plan_.can_vouch(tail.ensemble) && !evidence_is_in_))
     return;
 
-  tail.was_never_sealed &= plan_.forked_from == 0;  // The marks stay in the folder of the run that a fork has left.
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
   // Where one disk is seen to be old another may be too, and an output need not take that chance.
   const bool doubts_disks =
       !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
-  const bool proven = last && reports_.may_hide_end_of(plan_, log).empty() && !doubts_disks;
+  const bool proven = last && reports_.may_hide_end_of(tail).empty() && !doubts_disks;
   // The rounds that a seal takes in count as acknowledged from then on.
   const bool lacks_machines = last && !last->empty() && !ensembles_.can_open(layout);
   if ((!proven || lacks_machines) && !gives_up_waiting(remedy)) {
@@ -311,8 +305,7 @@ bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
   });
   const bool needs_one_rack =
       reports_.racks().can_lose_one() && !survey.outlasts_a_rack() && remedy != Remedy::accept_loss;
-  const bool is_known = remedy == Remedy::accept_loss || pledge_allows_taking_in(plan_, reports_, log);
-  if (complete >= enough && is_known && !needs_one_rack && !reports_.calling_roll()) return true;
+  if (complete >= enough && !needs_one_rack && !reports_.calling_roll()) return true;
   // What has been fetched may yet reach a disk, and must not pass for rounds that the seal did not know of.
   if (rounds.end < tail.copy.end) tail.spared_end = std::max(tail.spared_end, tail.copy.end);
   // They fetch only what the plan lists, so that must include all that is waited for.
@@ -338,7 +331,7 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (abandoning) {
-    const bool hidden = !reports_.may_hide_end_of(plan_, log).empty();
+    const bool hidden = !reports_.may_hide_end_of(tail).empty();
     Abandoned& old =
         layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, hidden ? kForever : plan_.most_rounds});
     old.was_idle = tail.state == TailState::idle;

@@ -20,7 +20,8 @@ bool has_more(const Holding* holding, const LogLayout& feed) {
 
 bool awaits_disks(const Plan& plan, const Graph& graph, const ClusterRecord& cluster) {
   if (!plan.unproven || !takes_input(plan, graph)) return false;
-  return may_hide_input(plan, cluster, true) || std::ranges::any_of(plan.logs, &LogLayout::end_is_guessed);
+  return cluster.may_hide_epochs_since(plan.served.sequence) ||
+         std::ranges::any_of(plan.logs, &LogLayout::end_is_guessed);
 }
 
 bool may_be_mended(const Plan& plan, const Graph& graph, const RunReports& reports) {

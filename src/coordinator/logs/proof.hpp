@@ -2,8 +2,7 @@
 //
 //   1. At most one of the cluster's disks has not been heard. Nothing is acknowledged in an epoch until two of its
 //      members have that epoch's plan on disk, so one disk alone can hide no epoch. Together with an old one it can,
-//      so it is waited for, or must be forgotten, if any other has restarted. The run's pledge may rule that out,
-//      and excuse disks that only coordinated; see cluster/pledge.hpp.
+//      so it is waited for, or must be forgotten, if any other has restarted.
 //   2. Every machine that is up has had its plans taken in.
 //   3. The members of each feed's last epoch have shown where it ends; see coordinator/logs/seal.hpp.
 //

@@ -9,9 +9,7 @@ class Hearing {
  public:
   // The rounds that are `kept` are never vetoed.
   Hearing(const Tail& tail, std::span<const Testimony> members, RoundSet kept = {})
-      : code_(tail.ensemble.code),
-        may_have_lost_a_seal_(tail.recovered && !tail.was_never_sealed),
-        kept_(std::move(kept)) {
+      : code_(tail.ensemble.code), is_recovered_(tail.recovered), kept_(std::move(kept)) {
     TL_ASSERT(members.size() == code_.n);
     for (std::size_t i = 0; i < members.size(); ++i) {
       if (members[i].holding != nullptr)
@@ -89,7 +87,7 @@ class Hearing {
 
   // A seal that etcd has lost took rounds in without any witness.
   bool needed_every_member(Round round) const {
-    if (code_.is_mirror() || may_have_lost_a_seal_) return false;
+    if (code_.is_mirror() || is_recovered_) return false;
     // One that has the mark, or cannot read its marks, says nothing either way.
     const auto lacks_mark = [&](const Answer& answer) { return answer.holding->witnessed <= round; };
     const std::size_t restarted = count([&](const Answer& each) { return lacks_mark(each) && !each.same_process; });
@@ -98,7 +96,7 @@ class Hearing {
   }
 
   Code code_;
-  bool may_have_lost_a_seal_;
+  bool is_recovered_;
   bool takes_one_sure_denial_ = false;
   std::ptrdiff_t forgotten_ = 0;
   RoundSet kept_;

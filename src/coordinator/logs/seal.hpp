@@ -14,7 +14,6 @@
 //
 // After a recovery, etcd may have lost a seal that took in rounds which were never acknowledged, and readers may have
 // had them. So no process's word ends the segment short of what can be read, and the head's is one word like another.
-// Nor does the lack of a mark show anything, unless a pledge shows that there was no such seal (cluster/pledge.hpp).
 #pragma once
 
 #include "log/coverage.hpp"

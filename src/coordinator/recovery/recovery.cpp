@@ -199,10 +199,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   if (map.phase == Phase::recovering) unlisted_.clear();
   if (map.phase == Phase::recovering && !graphs_written_) graphs_written_.emplace();
   for (const auto& [run, plan] : map.runs) {
-    if (!map.is_fenced(plan)) {
-      note_unsealed_tails(next.runs.at(run));
-      fence(next.runs.at(run), map.history.recovered_at);
-    }
+    if (!map.is_fenced(plan)) fence(next.runs.at(run), map.history.recovered_at);
     if (graphs_written_ && plan.state != RunState::deleted && (!map.is_fenced(plan) || plan.may_lack_graph))
       next.runs.at(run).may_lack_graph = !graphs_written_->contains(plan.graph.sha256);
     // Machines give a fork its files from the folder of the run that it has left.

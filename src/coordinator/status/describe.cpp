@@ -5,7 +5,6 @@
 #include <fmt/ranges.h>
 #include "cluster/request.hpp"
 #include "coordinator/logs/evidence.hpp"
-#include "coordinator/logs/pledges.hpp"
 #include "coordinator/logs/proof.hpp"
 #include "coordinator/status/holdback.hpp"
 #include "graph/expiry.hpp"
@@ -24,7 +23,7 @@ std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
 
 std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count) {
   const Tail& tail = plan.logs[log].tail;
-  const std::vector<MachineId> absent = reports.may_hide_end_of(plan, log);
+  const std::vector<MachineId> absent = reports.may_hide_end_of(tail);
   const bool is_member = absent.size() == 1 && tail.is_being_sealed() && tail.ensemble.includes(absent[0]);
   if (!absent.empty() && !is_member) {
     return fmt::format(
@@ -62,19 +61,6 @@ std::string why_logs_wait(const Plan& plan, const RunReports& reports) {
           ? "the logs wait for a second rack, since among three or more they must survive the loss of any one"
           : "the feeds wait for a third machine, since among five or more input must survive the loss of any two",
       away.size() > kMostNamed ? fmt::format("the {} that are down", away.size()) : names_of(plan, away));
-}
-
-void describe_pledge(const Plan& plan, const RunReports& reports, Status& status) {
-  const Awaited awaited = awaited_by_pledge(plan, reports);
-  if (awaited == Awaited::nothing) return;
-  status.problems.push_back(fmt::format(
-      "the feeds wait for {}, or a recovery could miss their rounds; start one, or add one",
-      awaited == Awaited::fourth_machine ? "a fourth machine to note that so few are left"
-                                         : "a worker to note that agents which only coordinated now take work"));
-  for (LogId log = 0; log < status.logs.size(); ++log) {
-    const LogLayout& layout = plan.logs[log];
-    if (layout.is_feed && !layout.borrowed) status.logs[log].open = layout.tail.state == TailState::open;
-  }
 }
 
 LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
@@ -370,7 +356,6 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   }
   if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_machines(log, reports); }))
     status.problems.push_back(why_logs_wait(plan, reports));
-  describe_pledge(plan, reports, status);
   describe_sources(plan, reports, status);
   if (const std::vector<std::string> silent = status.silent_feeds(); !silent.empty()) {
     status.problems.push_back(silent.size() == 1

@@ -3,10 +3,12 @@
 docs/deploy.md: an agent with --coordinate-only takes no nodes, logs or checkpoints, and suggests a second one.
 
 Three workers and two such agents. The two are lost together with etcd, as when they share its machines. Every worker keeps running, with its disk.
-After `recover`, and `forget` of both, the run takes input.
-With the argument `one`, only one of them is lost. With `new-folders` both come back empty."""
+After `recover` the feed and the output stay closed, "since the disks of boss0 and boss1 may have later rounds". `forget` of both does not help: the run never takes input again.
+With the argument `one`, only one of them is lost, and the run goes on. With `new-folders` both come back empty.
+
+Cause: ClusterRecord::disks_missing_since and give_up_disk (cluster/cluster_map.cpp) and RunReports::unheard count machines with no cores. awaits_lone_disk leaves them out."""
 # Bug: 761
-# Cases: new-folders
+# Open: always
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *

@@ -34,10 +34,7 @@ with Lab() as c:
         c.agent(name)
     forget(c.machines)
     need(c("submit", c.graph, "--rate", "max").returncode == 0, "resume")
-    alone = c("feed", "dish", "--from", 100, input=os.urandom(100 * F), timeout=15)
-    if alone.returncode != 0:  # It is as right to acknowledge nothing, and to say why.
-        has_acked = any(word.isdigit() and int(word) > 100 for word in alone.stdout.split())
-        sys.exit(int(has_acked or "the feeds wait for a worker" not in " ".join(until(c.status)["problems"])))
+    feed(c, os.urandom(100 * F), 100)
 
     power_off(c)
     shutil.rmtree(c.root / "etcd")

@@ -7,7 +7,6 @@ lifts the retention. A power cut takes etcd. The five come back, one of the othe
 Right: with all machines back, some run has the span. Seen: the run has gone on without that order, and trimmed it.
 With --control no disk is old."""
 # Bug: 1678
-# Open: always
 # Cases: retain
 import os
 import shutil
