@@ -7,6 +7,7 @@ import os
 import re
 import threading
 import time
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -195,7 +196,8 @@ class Feed:
 
     def write(self, frames):
         """Sends bytes or an array of whole frames, and returns `acked` once that covers them."""
-        if isinstance(frames, (list, tuple)) and any(isinstance(row, bytes) for row in frames):
+        is_buffer = isinstance(frames, (np.ndarray, bytes, bytearray, memoryview))
+        if not is_buffer and isinstance(frames, Sequence) and any(isinstance(row, bytes) for row in frames):
             if odd := [len(row) for row in frames if len(row) % self._feeder.frame_bytes or not len(row)]:
                 raise BadInput(f"a row has {odd[0]} bytes, and this feed's frames have {self._feeder.frame_bytes}")
             frames = b"".join(frames)  # NumPy would pad them to the longest.

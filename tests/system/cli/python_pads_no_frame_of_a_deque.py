@@ -2,7 +2,6 @@
 """A deque of frames has one that is short. Python's `feed` must refuse it, and not log zeros for the rest. With
 --control it is a list."""
 # Bug: 1695
-# Open: always
 import collections
 import sys
 from pathlib import Path
