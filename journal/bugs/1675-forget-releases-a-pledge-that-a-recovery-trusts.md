@@ -6,9 +6,9 @@ Five of seven machines go off and are forgotten, as status advises, and two ackn
 
 **Cause.** `release_withdrawn` lets a pledge go once `are_too_few_left`, though fewer than four disks know. But `forget` deletes nothing, so the forgotten disks still have it given, and `may_hide_input` believes them.
 
-**Fix.** `forget` no longer releases a pledge: four disks must know. Seven machines now give none, so `Pledged.ToForgetTheOthersDoesNotStandInForAFourthDisk` shows it on sixteen.
+**Fix.** The [pledges](../recovery/pledges.md) were undone.
 
-**Cost.** Three machines that are all that is suddenly left of a large cluster need a fourth to be added.
+**Cost.** [712](712-one-absent-disk-holds-a-recovery-up.md) and 761 are open again.
 
 **Test.** `tests/system/recovery/forgotten_machines_bring_no_stale_pledge_back.py`.
 

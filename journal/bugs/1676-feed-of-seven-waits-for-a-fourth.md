@@ -1,14 +1,15 @@
-# 1676: In a large cluster a feed no longer goes on when a third is back
+# 1676: Among seven machines a feed no longer went on when a third was back
 
-**Open.** All but two of 16 or more machines go off at once, and one returns. The feed waits for a fourth, though its head never stopped, so live samples beyond `--hold` are lost. Start or add a fourth.
+All but two of seven machines go off at once, and one returns. The feed waited for a fourth, though its head never stopped.
 
 **Promise.** F11.
 
 **Cause.** The [pledge](../recovery/pledges.md) binds until four disks know of its withdrawal, so `pledge_allows` refuses the mirror of three. No design has both that mirror and the fix of [712](712-one-absent-disk-holds-a-recovery-up.md).
 
-**What was done.** It was found on seven machines, and the simulator met it there too. So the fix of 712 is undone below 16 machines. From there up we judge 712 the worse:
-one machine that stays off is usual, and to be left with just three is not. The number is a judgement, and was not measured.
+**Fix.** The [pledges](../recovery/pledges.md) were undone. At first they were only confined to 16 machines or more.
 
-**Tests.** `tests/system/logs/feed_of_seven_goes_on_when_a_third_is_back.py`, and `feed_of_sixteen_goes_on_when_a_third_is_back.py` beside it, which is expected to fail.
+**Cost.** [712](712-one-absent-disk-holds-a-recovery-up.md) and 761 are open again.
+
+**Test.** `tests/system/logs/feed_of_seven_goes_on_when_a_third_is_back.py`.
 
 **Found by** a tester of the core's fixes.

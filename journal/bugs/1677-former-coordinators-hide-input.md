@@ -6,9 +6,9 @@ The workers are off and forgotten, and a run goes on with two agents that had on
 
 **Cause.** `release_withdrawn` frees the bystanders when no other machine is left, though no other disk knows. The forgotten disks still list them, and `may_hide_input` believes that.
 
-**Fix.** `forget` no longer frees them: another machine's disk must know.
+**Fix.** The [pledges](../recovery/pledges.md) were undone.
 
-**Cost.** Former coordinators alone take no input for an old run, until a machine is started or added. Status says so.
+**Cost.** [712](712-one-absent-disk-holds-a-recovery-up.md) and 761 are open again.
 
 **Test.** `tests/system/recovery/former_coordinators_that_went_on_alone_bar_the_run.py`.
 

@@ -1,14 +1,13 @@
 # 712: One absent disk holds the runs up after `recover`, if other machines have restarted
 
-**Open.** On fewer than 16 machines, or in just three racks, a power cut takes etcd, and one machine does not come back: no run takes input, and nothing acknowledged is lost. On more, that holds only of runs that had ended.
+**Open.** A power cut takes etcd, and one machine does not come back: no run takes input, and nothing acknowledged is lost.
 Start that machine, or `forget` it; a mirrored feed that was open on it then takes `seal --accept-loss` too, and you go on as a new run.
 
 That falls short of E6 in the list of promises. It is the cost of the fix of [581](581-old-disks-hide-an-epoch-among-five.md), which was the worse bug.
 
-**Fixed from 16 machines up,** for runs that are under way. Their plans [pledge](../recovery/pledges.md) that four disks will know of any later epoch, so one absent disk and two old ones hide nothing. That entry has the costs.
-We had held that no fix was possible on any cluster. The premise that yields is that three machines must always be able to go on, and that is [1676](1676-feed-of-seven-waits-for-a-fourth.md).
+**What was built, and undone.** Plans [pledged](../recovery/pledges.md) that four disks would know of any later epoch, so that one absent disk and two old ones hide nothing. Large clusters then went on, but gave wrong answers in other cases. That entry says what a second try needs.
 
-**Why the rest cannot be proven.** Take five machines and an open feed. In one history the power fails, etcd is lost, and m0 stays off. In the other only m3 and m4 fail at that moment, and m0, m1 and m2 go on and acknowledge
+**Why nothing less will do.** Take five machines and an open feed. In one history the power fails, etcd is lost, and m0 stays off. In the other only m3 and m4 fail at that moment, and m0, m1 and m2 go on and acknowledge
 more, as P1 promises. Then the same happens, and m1 and m2 come back from snapshots of that moment, which F1 allows. The four disks that are heard are the same in both, bit for bit, and no process is left that knows.
 To take the next round in the first is to give a wrong answer in the second. So one of E6, P1 and F1 must yield, and this is the one with an operator at hand.
 
@@ -26,6 +25,6 @@ Only a counter that outlasts both etcd and a restore, such as a TPM's, would tel
 
 **Left to try.** The wait need not cost samples. Receivers could be started while their feed is closed, and put what exceeds `--hold` on a disk, unacknowledged, until the end is known. That has not been built.
 
-**Tests.** `tests/system/recovery/large_cluster_goes_on_with_one_absent_disk.py`, tests/sim/recovery/pledges_test.cpp and `model/pledge.pml`. On five, `tests/system/recovery/recovery_goes_on_with_one_absent_disk.py` is expected to fail.
+**Test.** `tests/system/recovery/recovery_goes_on_with_one_absent_disk.py` is expected to fail.
 
 **Found by** the promise check (`etcd-loss`, seed 441119).

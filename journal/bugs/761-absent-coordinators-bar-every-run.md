@@ -1,18 +1,14 @@
-# 761: If two agents that only coordinate were lost with etcd, no run took input again
+# 761: If two agents that only coordinate are lost with etcd, no run takes input again
 
-After `recover` the runs could be read, but took no more input, even after `forget`, though every worker had kept its disk.
+**Open.** Two agents with `--coordinate-only`, or one and a worker, lose their disks together with etcd: after `recover` the runs can be read, but take no more input, even after `forget`. Keep such agents off etcd's machines, bring one disk back, or go on as a new run.
 
-**Cause.** Two disks that are missing may hide acknowledged rounds, and theirs counted like any. They had to, since such an agent can be restarted as a worker at any time.
+**Cause.** Two disks that are given up may hide acknowledged rounds, and theirs count like any.
 
-**Fix.** A run's [pledge](../recovery/pledges.md) lists those agents, and none of them gets a feed until another machine's disk knows that it may. If only their disks are missing, they hide no input.
-If a worker has restarted it may have forgotten that, so they are then waited for until `forget`.
+**What was tried.** A recovery noted which disks had no work in any record that it had seen, and to give one of those up hid nothing. That was undone, since it led to a wrong answer ([802](802-former-coordinator-is-given-up.md)).
+A sound fix would give such an agent no work until the other disks know that it may have some. That has not been built.
 
-**What failed.** The first fix believed the records that were left, with no pledge, and gave a wrong answer ([802](802-former-coordinator-is-given-up.md)).
+A [pledge](../recovery/pledges.md) that listed those agents let the runs go on, but gave the wrong answers 1677 and 1680, and was undone.
 
-**What stays.** One such agent and one worker still count as two missing disks. The disks that are left are then those of 802, in which that pair had acknowledged rounds.
-
-**Tests.** `tests/system/recovery/absent_coordinators_bar_no_run.py`, and `Pledged.TwoAgentsThatOnlyCoordinatedAreNotWaitedForUnlessAWorkerMayBeOld`.
-
-**Cost.** Former coordinators cannot take an old run's input by themselves while no other machine is up. Status says so.
+**Test.** `tests/system/recovery/absent_coordinators_bar_no_run.py`, which is expected to fail.
 
 **Found by** an independent tester of recoveries.

@@ -8,7 +8,7 @@ That falls short of P1. It is the cost of the fixes of [586](586-absent-member-u
 
 **What was tried.** The marks of 586, which let a coded feed go on without one member. Four copies cannot use them: a mark must outlast two old disks and an absent one, which takes all four, and it is needed just when one of those lags.
 
-The [pledge](../recovery/pledges.md) that mends 712 on larger clusters gives the count: whatever lets three copies acknowledge must first be known in a fourth place. These are all the places, tried on paper.
+The [pledge](../recovery/pledges.md) that was tried for 712 gives the count: whatever lets three copies acknowledge must first be known in a fourth place. These are all the places, tried on paper.
 
 | fourth place | why not |
 |---|---|

@@ -1,5 +1,9 @@
 # Pledges: how a recovery does without a disk
 
+This design was built (e4801d41 and 8d6fd1b4), and undone. In twenty minutes a tester found three wrong answers, a loss and a new wait in it: 1675 to 1678, and 1680.
+Two were mended, and the rest only confined to 16 machines or more, which is the observatory's case. The wait that it replaced is the lesser bug.
+A second try must cover pins and retentions as well as epochs (1678), count as witnesses only disks that the pledge lists (1680), and be hunted in the simulator at the sizes where it acts.
+
 ## The problem
 
 After a power cut that takes etcd, every disk that is heard may be old, and one machine often stays off. The runs then waited for it ([712](../bugs/712-one-absent-disk-holds-a-recovery-up.md)), on 600 machines as on five.
