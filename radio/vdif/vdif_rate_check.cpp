@@ -8,6 +8,7 @@ namespace tidelock::radio {
 namespace {
 
 constexpr std::uint64_t kShortSeconds = 2;  // One may be cut short by an outage.
+constexpr std::uint64_t kStrayFrames = 8;
 
 std::uint64_t samples_through(const VdifHeader& header) { return (header.frame + 1) * header.format.samples(); }
 
@@ -21,7 +22,7 @@ void VdifRateCheck::see(const VdifHeader& header, std::uint64_t sample_rate, std
   // Only two frames in a row say anything, since one number may be damaged.
   const bool follows_on = last && header.seconds == last->seconds && header.frame == last->frame + 1;
   if (samples_through(header) > sample_rate) {
-    if (follows_on) overrun_second_ = second, full_second_.reset();
+    if (follows_on) see_excess(second, header.format.samples());
     return;
   }
   if (full_second_ && second > *full_second_) has_turned_ = true, overrun_second_.reset();
@@ -33,6 +34,17 @@ void VdifRateCheck::see(const VdifHeader& header, std::uint64_t sample_rate, std
   }
   if (header.seconds == last->seconds + 1 && header.frame == 0 && samples_through(*last) == longest_second_)
     ++seconds_that_long_;
+}
+
+// At a higher rate every second runs up to the supposed end, and counts on from there. A stuck bit need not wait for
+// the end, and a late pulse adds a few frames to one second.
+void VdifRateCheck::see_excess(std::int64_t second, std::uint64_t frame_samples) {
+  if (has_turned_ && !overrun_second_ && second != full_second_) return;
+  if (second != excess_second_) excess_frames_ = 0;
+  const bool recurs = std::exchange(excess_second_, second) == second - 1;
+  ++excess_frames_;
+  if (recurs || excess_frames_ > kStrayFrames || excess_frames_ * frame_samples > sample_rate_ / 10)
+    overrun_second_ = second, full_second_.reset();
 }
 
 // A recorder may lose the last few frames of each second.

@@ -33,6 +33,7 @@ class VdifRateCheck {
 
  private:
   bool is_near_the_end(std::uint64_t samples) const { return samples >= sample_rate_ - sample_rate_ / 10; }
+  void see_excess(std::int64_t second, std::uint64_t frame_samples);
 
   std::uint64_t sample_rate_ = 0;
   std::uint64_t lower_rate_ = 0;
@@ -40,6 +41,8 @@ class VdifRateCheck {
   std::uint64_t seconds_that_long_ = 0;
   std::optional<std::int64_t> full_second_;     // It has come near its end, and no further.
   std::optional<std::int64_t> overrun_second_;  // Until a later one has ended where it should.
+  std::optional<std::int64_t> excess_second_;   // The last with frames in a row beyond its end.
+  std::uint64_t excess_frames_ = 0;
   bool has_turned_ = false;
   std::optional<VdifHeader> last_;
 };

@@ -4,7 +4,6 @@
 A bit of the number sticks in the third second, of a live stream or of a `capture`. In `late_pulse` a capture's first
 second counts on for two frames. With --control no packet has such a number."""
 # Bug: 1696
-# Open: always
 # Cases: capture, late_pulse
 import socket
 import sys
