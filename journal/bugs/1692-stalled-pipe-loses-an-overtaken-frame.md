@@ -6,6 +6,9 @@
 
 **Cause.** New with the fix of 1549, and known as its cost. `VdifConverter::tick` gives a gap up by its own time alone, without asking whether any other feed has gone on.
 
+**Why it stays.** The converter would have to learn that flags are about to come, but a `Decoder` is told only the end of its own log. That change has not been tried.
+The fix of 1549 was kept, since that bug was worse: one lost frame before any silence cost up to 63 sound ones. This one costs only the overtaken frames.
+
 **Test.** `radio/tests/system/vdif/stall_of_all_pipes_flags_nothing.py`
 
 **Found by** a tester of the fixes to the inputs.
