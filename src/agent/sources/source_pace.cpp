@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kLongestLookBack = 30s;
 constexpr double kTolerance = 0.1;
+constexpr double kStepBackS = 0.25;
 constexpr double kAwaitedSeconds = 60;  // A recording may be played in real time, and begin this early.
 
 }  // namespace
@@ -28,7 +29,9 @@ bool SourcePace::stays_behind(Round log_end, double rate) const {
   if (seconds(std::min(-first_->round, static_cast<std::int64_t>(log_end) - latest.round)) <= kAwaitedSeconds)
     return false;
   const double pace = seconds(latest.round - recent_.front().round) / to_seconds(latest.time - recent_.front().time);
-  return std::abs(pace - 1) < kTolerance || std::abs(pace) < kTolerance;  // Its clock may also be stuck at one second.
+  // A recording may be read at any pace, but only a clock that is stuck at one second goes round.
+  const auto goes_back = [&](const Mark& from, const Mark& to) { return seconds(from.round - to.round) > kStepBackS; };
+  return std::abs(pace) < kTolerance && std::ranges::adjacent_find(recent_, goes_back) != recent_.end();
 }
 
 }  // namespace tidelock

@@ -17,17 +17,14 @@ bool stays_behind(double first_s, double pace, double logged_s = 0) {
   return source.stays_behind(static_cast<Round>(logged_s * kRate), kRate);
 }
 
-TEST(SourcePace, ALiveStreamWhoseDateIsTooEarlyStaysBehindEvenOnceItHasPassedRound0) {
-  EXPECT_TRUE(stays_behind(-86400, 1));
-  EXPECT_TRUE(stays_behind(-100, 1));
-  EXPECT_TRUE(stays_behind(-86400, 0.01));
+TEST(SourcePace, AStreamWhoseClockIsStuckAtAnEarlySecondStaysBehind) {
   SourcePace source;
-  for (std::int64_t second = 0; second < 4000; ++second) source.note(second - 3600, second * 1s);
-  EXPECT_TRUE(source.stays_behind(4000, 1));
+  for (std::int64_t tick = 0; tick <= 200; ++tick) source.note(tick % 5 * 100 - 1000000, tick * 200ms);
+  EXPECT_TRUE(source.stays_behind(0, kRate));
 }
 
 TEST(SourcePace, ARecordingIsWaitedForWhetherItIsReadFastOrSlowly) {
-  for (const double pace : {0.5, 1.2, 100.0}) EXPECT_FALSE(stays_behind(-3600, pace)) << pace;
+  for (const double pace : {0.01, 0.5, 0.95, 1.0, 1.2, 100.0}) EXPECT_FALSE(stays_behind(-3600, pace)) << pace;
 }
 
 TEST(SourcePace, SoIsOneThatIsPlayedInRealTimeFromNearTheStart) {

@@ -2,6 +2,7 @@
 """One live digitiser of three has yesterday's date, so it has nothing for the feed. The attendant must flag it, and
 the others go on. With --control it sends nothing at all."""
 # Bug: 1546
+# Open: always
 import os
 import sys
 import time

@@ -4,7 +4,6 @@
 One station of three began to record 70 s before the graph's start. For 12 s its file comes at a twentieth of real time,
 without any pause, and then fast. In `real_time` it comes at 0.95 of it. With --control it comes at a fifth."""
 # Bug: 1691
-# Open: always
 # Cases: real_time
 import os
 import sys
