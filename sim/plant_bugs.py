@@ -240,7 +240,7 @@ GUESTS_BUGS = {
     "nothing bounds a guest's abandoned output": (
         "coordinator/runs/run_steering.cpp", "schedule_age, ties.host);", "schedule_age, nullptr);"),
     "a guest's stages start where its outputs do": (
-        "cluster/plan.cpp", "options.guest ? options.guest->cut() : 0", "options.guest ? options.guest->from : 0"),
+        "cluster/plan.cpp", "return options.late_start().cut;", "return options.late_start().from;"),
     "a guest holds its host's rounds": (
         "coordinator/runs/reruns.cpp", "if (borrows_from(other, plan.run)) held.add(other.options.rerun->held);",
         "if (other.options.guest && other.under_way()) held.add({0, kForever});"),
