@@ -113,7 +113,9 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   const Graph& graph = observation.graph();
   const Plan& run = observation.plan();
   Manifest manifest{run.name, fmt::format("{:016x}", plan.run), plan.end, run.stride};
-  if (plan.start().file.empty()) manifest.late = run.options.late_start();
+  // A guest's stages all run at a checkpoint, but may not have settled by then.
+  const LateStart late = run.options.late_start();
+  manifest.late = plan.start().file.empty() ? late : LateStart{.from = late.from};
   if (run.has_had_one_schedule() && run.options.clock.rate > 0) {
     manifest.origin_unix_ns = std::max<std::int64_t>(run.origin_unix_ns, 0);
     manifest.rate = fmt::format("{}", run.options.clock.rate);

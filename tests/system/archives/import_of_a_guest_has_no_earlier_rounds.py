@@ -5,7 +5,6 @@ A guest begins in round 1,100, and has a checkpoint at 1,000, while its longer p
 --from starts there. The import then serves rounds before 1,100, which the guest never had, and which nothing has
 compared. With --control the export has no --from."""
 # Bug: 1710
-# Open: always
 import os
 import sys
 
@@ -35,4 +34,10 @@ with Lab() as c:
     ok(imported, "import")
     copy = ok(c("read", "out", "--run", "copy"), "read")
     print(f"the guest begins in round {2500 - len(saved) // 8}, and its import in {2500 - len(copy) // 8}")
+    for done in (c("audit", "--run", "copy"), c("export", c.root / "again", "--run", "copy"),
+                 c("import", c.root / "again", "--name", "again")):
+        if done.returncode != 0:
+            sys.exit(f"{done.args[1:]}: {said(done)}")
+    if ok(c("read", "out", "--run", "again"), "read") != copy:
+        sys.exit("the import of the import's archive has other rounds")
     sys.exit(int(not saved.endswith(copy) or len(copy) < 1000 * 8))
