@@ -312,6 +312,12 @@ class Export {
     std::vector<Round> ends;
     for (NodeId node = 0; node < graph.nodes.size() && !run.failed(); ++node)
       ends.push_back(run.options.replay ? run.options.replay->end_of(node) : kForever);
+    if (run.state == RunState::done) {  // Perhaps before such crashes had failed it.
+      ends = recorded_ends(written, graph, plan().start(), plan().end);
+      for (NodeId node = 0; node < std::min(ends.size(), run.furthest.size()); ++node)
+        ends[node] = std::max(ends[node], std::min(run.furthest[node], plan().end));
+      ends = rounds_needed(graph, ends);
+    }
     archive::Rerun rerun(written, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever,
                          all_cores(graph.nodes.size()), ends);
     Verdict verdict = trace(written, graph, rerun, options_.checkpoints);

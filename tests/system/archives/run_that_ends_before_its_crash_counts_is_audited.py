@@ -5,7 +5,6 @@ A stage crashes in round 1,500, which no output up to --rounds needs. It takes f
 dumps its core. So the run is done before the third crash could fail it.
 With --control the stage does not crash."""
 # Bug: 1711
-# Open: always
 import os
 import subprocess
 import sys
