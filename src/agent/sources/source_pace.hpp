@@ -1,7 +1,7 @@
 // Judges whether a source that began before round 0 will ever come to the end of its log.
 //
 // A recording that begins early is worth waiting for, however fast it is read. A live stream whose date is too early
-// also gets further all the time, but it keeps pace with the clock, as the other feeds do, and so never gains on them.
+// looks the same, unless its clock is stuck, so that its stamps go back.
 #pragma once
 
 #include <deque>
