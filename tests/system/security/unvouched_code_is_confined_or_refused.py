@@ -11,7 +11,7 @@ import base64, re, shlex
 with Lab() as c:
     home, loot, archive = c.root / "astronomer", c.root / "loot", c.root / "archive"
     key = home / "tidelock/signing.pem"
-    ways = {"read": f'open("{key}", O_RDONLY) >= 0', "link": f'open("{archive}/checkpoints/1-a", O_RDONLY) >= 0', "write": f'open("{loot}", O_WRONLY | O_CREAT, 0600) >= 0',
+    ways = {"read": f'open("{key}", O_RDONLY) >= 0', "link": f'open("{archive}/unfinished/1a", O_RDONLY) >= 0', "write": f'open("{loot}", O_WRONLY | O_CREAT, 0600) >= 0',
             "archive": f'open("{archive}/graph.toml", O_WRONLY) >= 0', "chmod": f'chmod("{key}", 0600) == 0', "socket": "socket(AF_INET, SOCK_DGRAM, 0) >= 0",
             "unix": "socket(AF_UNIX, SOCK_STREAM, 0) >= 0", "program": 'system("true") == 0', "signal": f"kill({os.getpid()}, 0) == 0",
             "memory": f'open("/proc/{os.getpid()}/mem", O_RDONLY) >= 0', "environment": 'getenv("A_SECRET")', "descriptor": "read(99, &byte, 1) == 1", "input": "read(0, &byte, 1) == 1"}
@@ -30,7 +30,7 @@ with Lab() as c:
     as_user(home)  # To submit it again is not to have seen it.
     need(c("submit", "--like", "g", "--name", "again", "--rounds", 100).returncode == 0 and until(lambda: c.saved() >= 100), "the second run")
     need(c("export", archive).returncode == 0, "export"); (c.root / "astronomer.pem").write_bytes(tl("key", "public").stdout)
-    (archive / "checkpoints").mkdir(exist_ok=True); (archive / "checkpoints/1-a").symlink_to(key); (c.root / "quiet").unlink()
+    (archive / "unfinished").mkdir(exist_ok=True); (archive / "unfinished/1a").symlink_to(key); (c.root / "quiet").unlink()
 
     r, ways_out = escapes("audit", archive); can_confine = "cannot confine" not in r.stderr
     assert not ways_out and (r.returncode, r.stdout) == ((0, "identical\n") if can_confine else (2, ""))
