@@ -16,6 +16,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The disks are the truth: noticing an old etcd, and rebuilding it](recovery/the-disks-are-the-truth.md)
 - [Histories are not merged: prove where a run ends, or keep both versions](recovery/histories-are-not-merged.md)
 - [What one absent machine can hide from a mirror](recovery/one-absent-mirror.md)
+- [Pledges: how a recovery could do without a disk, and why they were undone](recovery/pledges.md)
 - [Model-checking the log's seal](recovery/log-seal-model.md)
 - [The quorum log: code each frame, and never wait for the slowest](recovery/quorum-log.md)
 - [Racks: one rule for machines and for what they share](racks.md)
@@ -239,7 +240,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [271: a command got no answer](bugs/271-pin-gets-no-answer.md)
 - [272: a trim was undone by a recovery](bugs/272-trim-undone.md)
 - [273: after a rewind, one slow card held a run up for good](bugs/273-slow-card-after-a-rewind.md)
-- [274: On a busy host a third copy is made more slowly than a fast run writes](bugs/274-repair-of-a-last-copy-is-throttled.md) **(open)**
+- [274: On a busy host a third copy is made more slowly than a fast run writes](bugs/274-repair-of-a-last-copy-is-throttled.md)
 - [276: `peak` and `saved` went back after `recover`](bugs/276-counts-go-back-after-a-recovery.md)
 - [277: With a thousand logs, mending kept an agent from all else](bugs/277-many-logs-keep-an-agent-busy.md)
 - [300: Two old disks ended a feed while the third machine was booting](bugs/300-two-old-disks-and-a-slow-boot.md)
@@ -253,7 +254,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [310: A fork with no input of its own never went](bugs/310-needless-fork-never-goes.md)
 - [311: the follower of a feed gave up when `run` was merely restarted](bugs/311-follower-of-a-feed-refused.md)
 - [312: the status of a stopped folder had one restart too few for the nodes of a lost machine](bugs/312-lost-folder-lowers-restarts.md)
-- [313: the graph stands still if three machines take every copy of its checkpoint along](bugs/313-three-machines-take-the-checkpoint-along.md) **(open)**
+- [313: the graph stands still if three machines take every copy of its checkpoint along](bugs/313-three-machines-take-the-checkpoint-along.md)
 - [320: On five machines with one down, acknowledged input did not survive the loss of two](bugs/320-five-machines-with-one-down.md)
 - [321: A run was forked though one version could stand in for both](bugs/321-fork-of-a-run-with-the-same-input.md)
 - [322: A machine's own disk was refused as another cluster's](bugs/322-own-disk-taken-for-a-strangers.md)
@@ -424,7 +425,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [792: Machines that are cut off with a whole graph can save more than the rest know of](bugs/792-cut-off-machines-save-beyond-the-ceiling.md)
 - [793: After a power cut a feed may wait for machines that stay off](bugs/793-feed-waits-after-a-power-cut.md) **(open)**
 - [794: A plain `read` that was cut off from a log's head could not end](bugs/794-read-cut-off-from-the-head.md)
-- [795: While old output is computed again, no new output is](bugs/795-old-output-holds-up-new.md) **(open)**
+- [795: While old output is computed again, no new output is](bugs/795-old-output-holds-up-new.md)
 - [796: `--other-code` forgot the orders that a correlator's replay had been handed](bugs/796-other-code-forgets-a-replays-orders.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bugs/800-attendant-forgets-the-dead.md)
 - [801: a receiver that started while its antenna was silent took another sender that gave the same station](bugs/801-new-standby-takes-another-sender.md)
@@ -468,7 +469,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [857: Among five machines, `import` could end with its checkpoint on two disks](bugs/857-import-among-five-ends-with-two-copies.md)
 - [858: `drain` exited 1 over lost rounds that the machine never had](bugs/858-drain-gives-up-over-rounds-that-it-never-had.md)
 - [859: Just after `recover`, a status could be of no run, with no counts](bugs/859-status-across-the-end-of-a-recovery.md)
-- [860: A damaged file of marks can hold a coded feed up after a power cut](bugs/860-damaged-marks-hold-a-coded-feed-up.md) **(open)**
+- [860: A damaged file of marks can hold a coded feed up after a power cut](bugs/860-damaged-marks-hold-a-coded-feed-up.md)
 - [861: Output that one original disk brings back counts as saved before it has a second copy](bugs/861-returning-disk-counts-as-saved-at-once.md)
 - [880: one stray packet at the head, before the digitiser began, barred the true station for good](bugs/880-stray-at-the-head.md)
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bugs/881-feed-to-a-copy-believes-an-orphan.md)
@@ -568,7 +569,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1102: A head that had only paused ended the one receiver that had the samples](bugs/1102-paused-head-loses-its-samples.md)
 - [1103: Status showed fewer rounds after a restart than the stopped folder had](bugs/1103-count-falls-when-a-folder-restarts.md)
 - [1150: A sound coordinator is deposed when all the other agents restart](bugs/1150-lone-coordinator-is-deposed.md)
-- [1151: A run that is stopped while an output catches up gets ahead of its rate](bugs/1151-stopped-run-outruns-its-rate.md) **(open)**
+- [1151: A run that is stopped while an output catches up gets ahead of its rate](bugs/1151-stopped-run-outruns-its-rate.md)
 - [1200: Acknowledged rounds were replaced by another history's, with every disk intact](bugs/1200-forced-seal-replaced-acknowledged-rounds.md)
 - [1201: A delayed, interrupted order undid the next](bugs/1201-interrupted-order.md)
 - [1202: A guest's saved output was replaced when its host forked](bugs/1202-guest-lost-saved-output-in-a-fork.md)
@@ -615,7 +616,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1267: Python could not read a guest from its start, nor `read` a late replay](bugs/1267-reading-from-a-late-start.md)
 - [1268: A feed was never trimmed again if its head restarted after its sender had finished](bugs/1268-feed-is-never-trimmed-again.md)
 - [1269: A link-local IPv6 address could not be listened on](bugs/1269-link-local-address.md)
-- [1270: The last rounds of a failed run cannot be audited, nor its archive imported](bugs/1270-failed-run-cannot-be-audited.md) **(open)**
+- [1270: The last rounds of a failed run cannot be audited, nor its archive imported](bugs/1270-failed-run-cannot-be-audited.md)
 - [1271: Guests failed after a restore that lost nothing](bugs/1271-guests-failed-after-a-harmless-restore.md)
 - [1300: A folder that had lost its label was taken by any machine](bugs/1300-folder-without-a-label-lost-its-copies.md)
 - [1301: A loss of rounds that had outlasted another history's trim was called a trim](bugs/1301-loss-before-a-gap-was-called-a-trim.md)
@@ -636,20 +637,26 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1383: an order reached another antenna in a graph that kept only some](bugs/1383-an-order-reached-another-antenna.md)
 - [1384: `beam` made values up](bugs/1384-a-beam-made-values-up.md)
 - [1385: a far beam's fringe was ignored](bugs/1385-a-far-beams-fringe-was-ignored.md)
-- [1386: three small errors are neither right nor flagged](bugs/1386-small-errors-of-the-science.md) **(open)**
+- [1386: small errors were neither right nor flagged](bugs/1386-small-errors-of-the-science.md)
 - [1387: a beam's file ended before `--to`](bugs/1387-a-beams-file-ended-early.md)
+- [1388: a file that was added to an archive passed for a leftover](bugs/1388-added-file-passed-for-a-leftover.md)
+- [1389: `read` failed on a non-blocking pipe](bugs/1389-read-failed-on-a-non-blocking-pipe.md)
+- [1390: a telescope was put on another's site](bugs/1390-a-telescope-was-put-on-anothers-site.md)
+- [1391: `--sample-rate` took no exponent](bugs/1391-sample-rate-took-no-exponent.md)
+- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md) **(open)**
+- [1393: a weighted mean of very short integrations is low](bugs/1393-weighted-mean-is-low.md) **(open)**
 - [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md)
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
 - [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
 - [1403: A node reaps its stage's own children](bugs/1403-node-reaps-its-stages-children.md)
-- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md) **(open)**
-- [1405: A partition between two groups of machines is not routed round](bugs/1405-partition-between-groups-passes-for-overload.md) **(open)**
+- [1404: A debugger on a node stops the run, or hangs the agent](bugs/1404-debugger-holds-a-node-or-its-agent.md)
+- [1405: A partition between two groups of machines is not routed round](bugs/1405-partition-between-groups-passes-for-overload.md)
 - [1406: An agent that cannot start a thread aborts](bugs/1406-agent-aborts-without-a-thread.md)
 - [1407: One short machine fails a run at its start](bugs/1407-one-short-machine-fails-a-new-run.md)
 - [1420: a recording that begins before the graph's start is flagged as silent](bugs/1420-recording-that-begins-early-is-flagged.md)
 - [1421: `ms` says that a pinned span was trimmed](bugs/1421-ms-refuses-a-pinned-span.md)
 - [1422: a full disk aborts `ms`, and that or SIGKILL can ruin the whole set](bugs/1422-full-disk-ruins-a-set.md)
-- [1423: a guest whose `--from` lies ahead raises the critical TidelockStalled](bugs/1423-waiting-guest-is-called-stalled.md) **(open)**
+- [1423: a guest whose `--from` lies ahead raises the critical TidelockStalled](bugs/1423-waiting-guest-is-called-stalled.md)
 - [1424: in a capture of the whole array, other digitisers' SPEAD heaps push a station's own out](bugs/1424-other-digitisers-push-heaps-out.md)
 - [1425: a source that fails again while it catches up has its recording flagged](bugs/1425-source-that-fails-twice-is-flagged.md)
 - [1426: with a `--patience` of over 2 s, an antenna that returns loses its first samples to flags](bugs/1426-patience-outlasts-the-trail.md)
@@ -657,12 +664,12 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1428: while etcd is down, an antenna that returns in time loses samples to flags](bugs/1428-return-without-etcd-is-flagged.md)
 - [1440: A stopped guest's pinned output is not computed again once its host has trimmed past the guest's end](bugs/1440-stopped-guests-pin-is-not-mended.md)
 - [1441: None of a replay's output is computed again once its first round of input is trimmed](bugs/1441-replay-is-not-mended-once-its-start-is-trimmed.md)
-- [1442: The export of a whole guest does not name the saved rounds that it leaves out because the host has trimmed their input](bugs/1442-guests-export-omits-output-unnamed.md) **(open)**
+- [1442: The export of a whole guest does not name the saved rounds that it leaves out because the host has trimmed their input](bugs/1442-guests-export-omits-output-unnamed.md)
 - [1443: A replay of a span through the run's own graph gives other bytes if a bound has been raised](bugs/1443-raised-bound-changes-a-replay.md)
-- [1444: A guest that begins late and ends before its first checkpoint cannot be exported](bugs/1444-short-guest-cannot-be-exported.md) **(open)**
+- [1444: A guest that begins late and ends before its first checkpoint cannot be exported](bugs/1444-short-guest-cannot-be-exported.md)
 - [1445: An ended replay's output is not computed again while its three machines are away](bugs/1445-replay-waits-for-absent-holders.md)
 - [1446: A guest cannot be pinned if its host has trimmed those rounds of a feed that the guest does not follow](bugs/1446-another-feed-bars-a-guests-pin.md)
-- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md) **(open)**
+- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md)
 - [1470: A VDIF thread that falls silent loses its last 64 frames](bugs/1470-silent-thread-loses-its-last-frames.md)
 - [1471: With `--until`, files out of order are lost with exit code 0](bugs/1471-until-hides-files-out-of-order.md)
 - [1472: A capture of half the rate is logged at the wrong times, with exit code 0](bugs/1472-capture-of-half-the-rate-succeeds.md)
@@ -670,12 +677,12 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1474: A comment shifts a layout's columns](bugs/1474-comment-shifts-a-layout.md)
 - [1475: A comment that agrees with a schedule, gains or a layout has the file refused](bugs/1475-comment-has-a-table-refused.md)
 - [1476: A header behind a `#` is still ignored in silence](bugs/1476-header-behind-a-hash-is-ignored.md)
-- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md) **(open)**
-- [1478: A paused head's samples are lost if the next head pauses too](bugs/1478-second-pause-loses-the-reserve.md) **(open)**
+- [1477: After stamps have stepped back, twice as many sound packets are flagged](bugs/1477-step-back-costs-later-packets.md)
+- [1478: A paused head's samples are lost if the next head pauses too](bugs/1478-second-pause-loses-the-reserve.md)
 - [1479: A file that comes too early in a capture is dropped, with exit code 0](bugs/1479-early-file-is-dropped.md)
-- [1485: An agent that is short of descriptors exits when it lists a folder](bugs/1485-agent-exits-when-it-cannot-list-a-folder.md) **(open)**
+- [1485: An agent that is short of descriptors exits when it lists a folder](bugs/1485-agent-exits-when-it-cannot-list-a-folder.md)
 - [1486: Disks that return after a forced seal fail the run's guests for good](bugs/1486-returning-disks-fail-a-guest.md)
-- [1487: After a forced seal a run stays done with its output short, and a read never ends](bugs/1487-done-run-lacks-output-after-a-forced-seal.md) **(open)**
+- [1487: After a forced seal a run stays done with its output short, and a read never ends](bugs/1487-done-run-lacks-output-after-a-forced-seal.md)
 - [1488: A delayed, interrupted submission becomes the latest run, and gets the next one's frames](bugs/1488-late-submission-becomes-the-latest-run.md)
 - [1500: A carrier of two levels, or one with bursts, passes for a spectral line](bugs/1500-a-carrier-of-two-levels-passes-for-a-line.md)
 - [1501: `ms` gives an interrupted run's unfinished scan its final name, and then cannot go on](bugs/1501-an-interrupted-scan-gets-its-final-name.md)
@@ -689,7 +696,77 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1545: Two streams of one host that take turns are mixed in the feed](bugs/1545-streams-in-turns-are-mixed.md)
 - [1546: An antenna with a wrong date is never flagged, and stalls the graph](bugs/1546-wrong-date-is-never-flagged.md) **(open)**
 - [1547: An antenna that returns for part of a round stops the flags, and the graph](bugs/1547-part-of-a-round-stops-the-flags.md)
-- [1548: Units and frames in a header behind a `#` are ignored in silence](bugs/1548-units-behind-a-hash-are-ignored.md) **(open)**
-- [1549: VDIF frames between a lost one and a silence are flagged](bugs/1549-frames-after-a-gap-are-lost-at-a-silence.md) **(open)**
-- [1550: A short piped capture of half the rate is logged at the wrong times, with exit code 0](bugs/1550-short-pipe-of-half-the-rate-succeeds.md) **(open)**
-- [1551: `feed --vdif` drops a short file that comes too early, with exit code 0](bugs/1551-feed-drops-a-short-early-file.md) **(open)**
+- [1548: Units and frames in a header behind a `#` were ignored in silence](bugs/1548-units-behind-a-hash-are-ignored.md)
+- [1549: VDIF frames between a lost one and a silence are flagged](bugs/1549-frames-after-a-gap-are-lost-at-a-silence.md)
+- [1550: A short piped capture of half the rate is logged at the wrong times, with exit code 0](bugs/1550-short-pipe-of-half-the-rate-succeeds.md)
+- [1551: `feed --vdif` drops a short file that comes too early, with exit code 0](bugs/1551-feed-drops-a-short-early-file.md)
+- [1560: A connection drops its last words while the crew has its socket](bugs/1560-last-words-are-dropped.md)
+- [1561: A decision is missing from status's events, and from the log](bugs/1561-decision-goes-untold.md)
+- [1600: A later recording takes the room that the first has claimed](bugs/1600-later-recording-takes-the-first-ones-room.md)
+- [1601: A small run with no rate bars the repair of a last copy, and stops recordings](bugs/1601-small-run-with-no-rate-bars-repairs.md)
+- [1602: One of five machines is away for a while, and the recording stands for good](bugs/1602-one-of-five-away-stops-a-recording-for-good.md)
+- [1603: A recording with no end takes the room for another's files, which then stands](bugs/1603-claim-for-files-collapses.md)
+- [1604: An output that catches up replaces saved rounds with other bytes](bugs/1604-catching-up-replaces-saved-rounds.md)
+- [1605: A head that loses only large packets is never replaced](bugs/1605-head-that-loses-large-packets-stays.md)
+- [1606: The first reader ends every agent that cannot start a thread](bugs/1606-first-reader-ends-an-agent-short-of-threads.md)
+- [1607: Three short machines fail a run at its start, though others are idle](bugs/1607-three-short-machines-fail-a-run.md)
+- [1608: A source stays on a machine that cannot start it](bugs/1608-source-stays-on-a-short-machine.md)
+- [1609: An agent that is refused memory ends](bugs/1609-agent-ends-when-short-of-memory.md) **(open)**
+- [1620: The set that `ms` is writing is not locked, and another program ruins it](bugs/1620-open-set-is-not-locked.md)
+- [1621: In a table that is saved with tabs, an empty cell or a space moves the columns](bugs/1621-empty-cell-between-tabs-moves-columns.md)
+- [1622: `ms` that is killed in a write leaves a set that crashes its readers](bugs/1622-killed-ms-leaves-a-set-that-crashes-readers.md)
+- [1623: `receive` stretches a stream of twice the rate, and exits 0](bugs/1623-twice-the-rate-is-stretched.md)
+- [1624: A capture exits 0 though a third of its packets were left out as malformed](bugs/1624-capture-succeeds-without-its-fragments.md)
+- [1625: `ms` cannot go on once a stopped run is resumed, and says to remove the only copy](bugs/1625-ms-cannot-follow-a-resumed-run.md)
+- [1626: `ms` that is started on a run with `--retain` may exit at once](bugs/1626-ms-loses-a-race-with-the-trim.md)
+- [1627: Python's `feed` pads a short frame with zeros, and acknowledges it](bugs/1627-python-pads-a-short-frame.md)
+- [1628: While an antenna is dead, `scan now` takes effect in the past](bugs/1628-dead-antenna-backdates-scan-now.md)
+- [1629: `ms` fails on more than 20 sub-bands](bugs/1629-ms-runs-out-of-descriptors.md)
+- [1630: Packets of the faster path are flagged if the slower fails as it returns](bugs/1630-faster-path-is-dropped-as-the-slower-fails.md)
+- [1631: A heap that lies in two captures is lost, and both exit 0](bugs/1631-heap-is-lost-at-a-seam.md)
+- [1632: A link-local IPv6 group is joined on the wrong interface](bugs/1632-link-local-group-is-joined-elsewhere.md)
+- [1633: A guest that begins near round 0 has integrations from before its `--from`](bugs/1633-early-guest-repeats-integrations.md) **(open)**
+- [1634: `ms` that is restarted twice in a scan leaves a copy of it for good](bugs/1634-restarted-ms-leaves-copies.md)
+- [1635: `ms` gives a failed run's unfinished scan its final name](bugs/1635-failed-runs-scan-gets-its-name.md)
+- [1636: `feed --vdif` drops a frame that overtakes five others near the end, and exits 0](bugs/1636-frame-that-overtakes-near-the-end-is-dropped.md)
+- [1637: The units of a table that astropy has saved are ignored](bugs/1637-units-of-an-astropy-table-are-ignored.md)
+- [1638: A late guest's beam file begins with samples from stages that have not settled](bugs/1638-guests-beam-begins-unsettled.md) **(open)**
+- [1640: After one reboot, a replay's output is no longer computed again from pinned input](bugs/1640-reboot-puts-a-replays-pin-out-of-reach.md)
+- [1641: A replay of a run that has forked is audited, and computed again, from the other history's input](bugs/1641-replay-takes-a-forked-runs-other-input.md)
+- [1642: A guest's output is not computed again once its host has trimmed its start](bugs/1642-guests-output-is-not-made-again.md)
+- [1643: A guest that has fallen out of its host's retention does not compute its pinned output again](bugs/1643-failed-guests-pin-is-not-mended.md)
+- [1644: Output in the oldest third of a retention is not computed again](bugs/1644-oldest-retained-output-is-not-made-again.md)
+- [1645: A delayed, interrupted `unpin` on a host undoes its guest's later `pin`](bugs/1645-late-unpin-on-a-host.md)
+- [1646: A delayed, interrupted submission becomes the latest run after a recovery or a deletion](bugs/1646-late-submission-is-latest-after-a-recovery.md)
+- [1647: Input that was logged as four whole copies is lost with three disks](bugs/1647-fourth-whole-copy-is-deleted.md)
+- [1648: A feed was given the length of its fork, and so rounds that never were](bugs/1648-forks-length-is-taken-for-the-runs.md)
+- [1660: Rounds that their record lacks are replaced while their holders are away](bugs/1660-unrecorded-rounds-are-replaced.md)
+- [1661: After any power cut, a later fork bars a replay of rounds that both versions share](bugs/1661-fork-bars-a-replay-of-shared-rounds.md)
+- [1662: One source that cannot be started has sound ones killed](bugs/1662-one-source-takes-the-others-down.md)
+- [1663: A sound plugin's trial stands for good at the edge of a pin](bugs/1663-trial-stands-at-the-edge-of-a-pin.md)
+- [1664: Large pings stop a graph that needs no large packet](bugs/1664-large-pings-stop-a-graph-of-small-frames.md)
+- [1665: A guest's output within its host's pin is not computed again while its holders are away](bugs/1665-pinned-output-waits-for-absent-holders.md)
+- [1675: `forget` releases a pledge that a later recovery still trusts](bugs/1675-forget-releases-a-pledge-that-a-recovery-trusts.md)
+- [1676: Among seven machines a feed no longer went on when a third was back](bugs/1676-feed-of-seven-waits-for-a-fourth.md)
+- [1677: Former coordinators that went on alone are taken to hide no input](bugs/1677-former-coordinators-hide-input.md)
+- [1678: A recovered run goes on without a pin, and trims its rounds](bugs/1678-recovered-run-trims-past-a-hidden-pin.md)
+- [1679: A group that was set aside never takes over](bugs/1679-group-set-aside-never-takes-over.md) **(open)**
+- [1680: A machine that has just joined releases a pledge](bugs/1680-a-spare-releases-a-pledge.md)
+- [1681: A recording that is given another rate loses its room to a later one](bugs/1681-another-rate-forfeits-a-claim.md) **(open)**
+- [1682: A forced seal undoes a confirmed stop](bugs/1682-forced-seal-undoes-a-stop.md) **(open)**
+- [1690: A capture exits 0 though the packets of its second route were left out](bugs/1690-fragments-by-another-route-pass.md) **(open)**
+- [1691: A recording that begins over a minute early is flagged while it is read slowly](bugs/1691-slow-early-recording-is-flagged.md)
+- [1692: When all pipes stall, a frame that was only overtaken is flagged](bugs/1692-stalled-pipe-loses-an-overtaken-frame.md) **(open)**
+- [1693: Sound tables are refused for their tabs, or for a harmless comment](bugs/1693-sound-tables-are-refused.md) **(open)**
+- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md) **(open)**
+- [1695: Python's `feed` pads a short frame in a deque, and acknowledges it](bugs/1695-python-pads-a-deque.md)
+- [1696: Two bad frame numbers cost the rest of a live second, or of a capture](bugs/1696-two-bad-frame-numbers-cost-sound-packets.md)
+- [1697: SIGTERM soon after a step back drops the sound packets since, with exit code 0](bugs/1697-sigterm-drops-packets-that-await-a-rival.md) **(open)**
+- [1710: The import of a late guest serves rounds that the guest never had](bugs/1710-import-has-rounds-before-its-guest.md)
+- [1711: A run that is done before its stage's crashes fail it cannot be audited](bugs/1711-done-run-with-a-crash-cannot-be-audited.md)
+- [1712: `reference` fails on a non-blocking pipe](bugs/1712-reference-fails-on-a-non-blocking-pipe.md) **(open)**
+- [1713: A waiting guest raises TidelockStalled if its host was fed in advance](bugs/1713-guest-with-early-input-is-called-stalled.md) **(open)**
+- [1714: The export of a late guest's import audits as different](bugs/1714-export-of-a-guests-import-is-different.md) **(open)**
+- [1752: A log on two machines waits for the slow one, though a third is back](bugs/1752-successor-waits-for-a-slow-pair.md)
+- [1790: A forked save replaced a stage's handler of SIGCHLD](bugs/1790-forked-save-replaces-a-stages-handler.md)
+- [1850: Status counted rounds that were never saved, in a failure long after a recovery](bugs/1850-unsaved-records-count-long-after-a-recovery.md)
