@@ -17,7 +17,7 @@ Only a mirror can be hidden. So the evidence to look for is that no mirror was o
 ## The design
 
 A plan's **pledge** says that no feed is mirrored. To withdraw it takes two steps: the plan says that it is no longer given, and it binds until four disks have saved that plan.
-A recovery whose latest plan has it given therefore knows every epoch. `model/pledge.pml` checks that, and that three disks would not do.
+A recovery whose latest plan has it given therefore knows every epoch. A model in those commits checked that, and that three disks would not do.
 
 Three machines are promised to go on if they have the input. Among five or six they do, since `k` is 2 or 3. So the pledge is given only while `k` is 4 or more, and only among 16 machines or more. Three racks allow no `k` above 3, however many machines they have, so they get no pledge.
 
