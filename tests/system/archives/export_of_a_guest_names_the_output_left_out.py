@@ -19,7 +19,8 @@ with Lab() as c:
     need(until(lambda: c.saved() >= 8000), "not saved")
     if "--control" not in sys.argv:
         feed(c, os.urandom(5000 * F), 8000, "--run", "sky")
-        need(until(lambda: (x := status(c, "guest")) and x["inputs"][0]["first"] > 1000), "not trimmed")
+        trimmed = until(lambda: (x := status(c, "guest")) and x["inputs"][0]["first"] == 5000)
+        need(trimmed, ("not trimmed", status(c, "sky"), status(c, "guest")))
     export = c("export", c.root / "archive", "--run", "guest")
     text = export.stderr.decode()
     print(f"export: exit {export.returncode}\n{text}")

@@ -55,8 +55,9 @@ class Recovery(Nights):
     def test_a_snapshot_from_before_a_drain_does_not_have_the_moved_rounds_deleted(self):
         cluster = self.start(3)
         self.observe(None, 5000)
-        cluster.add("m3")
-        cluster.add("m4")
+        for name in "m3", "m4", "m5":
+            cluster.add(name)
+        eventually(lambda: len(self.status()["inputs"][0]["machines"]) == 4)  # So many has input among five or more.
         self.await_redundancy()
         self.take_snapshot()
         drained = self.status()["inputs"][0]["machines"]
