@@ -1,13 +1,17 @@
 # What the fixes since 5a247431 cost on a frame's path
 
-5a247431 and 0575848b were timed in turn, three times each, on an idle host of 32 AMD EPYC cores. The later one has the fixes of 1210, 1230, 1231, 1233 and 1235.
+5a247431 and 94a39029 were timed in turn, three times each, on an idle host of 32 AMD EPYC cores.
 
-| command | figure | 5a247431 | 0575848b |
+| command | figure | 5a247431 | 94a39029 |
 |---|---|---|---|
-| `bench/throughput.py chain --pacing elastic` | rounds/s | 68,895, 64,787, 59,507 | 63,401, 62,462, 59,103 |
-| the same | CPU for a node's round, in µs | 3.84, 4.11, 4.56 | 4.01, 4.35, 4.58 |
-| `radio/bench/receiver.py --seconds 4` | share of a core at 2 Gbit/s | 18%, 35%, 27% | 28%, 33%, 29% |
+| `bench/throughput.py chain --pacing elastic` | rounds/s | 71,781, 73,967, 70,558 | 69,069, 74,825, 74,037 |
+| the same | CPU for a node's round, in µs | 3.54, 3.57, 3.62 | 3.79, 3.38, 3.57 |
+| `radio/bench/receiver.py --seconds 4` | share of a core at 2 Gbit/s | 21%, 23%, 22% | 30%, 26%, 30% |
+| the same | memory, in MB | 27, 30, 28 | 321, 316, 318 |
+| `radio_bench`, `filter_bank/avx2/taps:4` | µs | 3.33, 3.22, 3.15 | 3.08, 3.06, 3.23 |
+| `radio_bench`, `filter_bank_with_kurtosis/avx2` | µs | 5.74, 5.73, 6.05 | 12.0, 12.6, 12.0 |
 
-Each median lies within the earlier build's range, though the chain was slower in all three pairs. A cost of a few percent would not show.
+The chain and the plain filter bank show no cost. The flagger takes twice as long, which it first did with the fix of 1241.
+A receiver's memory grew by about the first second of packets, which now wait until the rate is borne out (1550, 1623). How much of its CPU is spent on that second alone was not measured.
 
-The filter bank with `--flag-kurtosis` (1241) and `ms` (1422) were timed only on a busy host, where each took about twice as long. The head's check for a receiver's claim (1426) was not timed.
+`ms` (1422) was timed only on a busy host, where it took about twice as long. The head's check for a receiver's claim (1426) and the second file of marks (860) were not timed.
