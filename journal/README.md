@@ -768,6 +768,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1713: A waiting guest raises TidelockStalled if its host was fed in advance](bugs/1713-guest-with-early-input-is-called-stalled.md) **(open)**
 - [1714: The export of a late guest's import audits as different](bugs/1714-export-of-a-guests-import-is-different.md) **(open)**
 - [1720: A short capture of a slightly higher rate is logged stretched](bugs/1720-slightly-higher-rate-passes-in-a-short-capture.md) **(open)**
+- [1721: An idle run may not be trimmed after a burst](bugs/1721-idle-run-is-not-trimmed-after-a-burst.md) **(open)**
 - [1752: A log on two machines waits for the slow one, though a third is back](bugs/1752-successor-waits-for-a-slow-pair.md)
 - [1790: A forked save replaced a stage's handler of SIGCHLD](bugs/1790-forked-save-replaces-a-stages-handler.md)
 - [1850: Status counted rounds that were never saved, in a failure long after a recovery](bugs/1850-unsaved-records-count-long-after-a-recovery.md)
