@@ -2,8 +2,9 @@
 
 **Open.** A run with `--rate max` and `--retain 8000` was fed 13,000 rounds in two bursts, and then nothing. After 30 s its checkpoint was still at round 280, so it kept more than its retention. Nothing was lost.
 
-**Cause.** Not traced. The likely one is that the burst passed no cut, and that an idle run reaches none.
+**Cause.** Not traced. The checkpoint mostly stays at round 24 or 280, so a burst may outrun the limit on pending cuts, and an idle run reaches no other.
 
-**Test.** None forces it. The set-up of 1442's test failed so twice, on a busy host, and not in 40 runs that tried to repeat it. That test now gives its run a rate, and still fails without its own fix.
+**Test.** `tests/system/disks/idle_run_is_trimmed_after_a_burst.py` shows it in about 35 runs of 40, and is not forced yet.
+The set-up of 1442's test failed so twice. That now gives its run a rate, and should go back to `--rate max` once this is fixed.
 
-**Found by** that test.
+**Found by** the test of 1442.
