@@ -11,7 +11,7 @@
 **Fix.** Both attempts decided at a packet's arrival what only later packets can show. Now it waits (`Quarantine`). Any further contradiction drops all that are waiting, so two streams that each lose a few packets are not mixed.
 If the doubt ends without one, or the stream is silent for 3 s, they go on with their own times of arrival. They use up no `--hold`, and after a second their first round is claimed, so that no flags pass it.
 
-**Cost.** The feed stands for up to 2,048 packets. Those that are waiting at a SIGTERM are left out.
+**Cost.** The feed stands for up to 2,048 packets.
 
 **Test.** `radio/tests/system/packets/packets_after_a_step_back_are_logged.py`, and `Packets.AStepBackCostsNoneThatFollowItWhetherTheStreamGoesOnOrEnds`.
 

@@ -45,8 +45,8 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
     loop.on_signal(signal, [this] {
       if (std::exchange(interrupted_, true)) throw Failure("interrupted twice; what was held is lost");
       if (capture_ && capture_->close_pipe()) return;  // What has been read of that is nowhere else.
-      if (!capture_) receiver_->quarantine().finish();
-      end();  // A gap that is still open is not flagged, since another receiver may have its samples.
+      if (capture_ || survey_) return end();
+      stop_at_ = loop_->now();
     });
   }
   if (lacks_declaration_ || (file_ && file_->can_be_read_twice())) {
@@ -118,6 +118,9 @@ void Intake::read_socket() {
       listeners_->read(*loop_, before, [&](const radio::Datagram& datagram) { ++packets, receiver_->take(datagram); });
   if (is_emptied) receiver_->quarantine().advance(before), receiver_->sequencer().advance(before);
   if (receiver_->sequencer().done()) return end();
+  // Only later packets, or a silence, can judge those that wait. A gap that is still open is not flagged, since another
+  // receiver may have its samples.
+  if (stop_at_ && !receiver_->quarantine().holds_any_that_came_by(*stop_at_)) return end();
   // Even a watch that asks for no events would cost the kernel something for each packet.
   const bool gathers = packets > 0 && is_emptied && gathering_ >= kLongestGathering / 32;
   if (gathers == watches_.empty()) return;

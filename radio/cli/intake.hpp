@@ -67,6 +67,7 @@ class Intake {
   std::function<bool()> is_busy_ = [] { return false; };
   Round open_below_ = 0;
   std::optional<Time> done_at_;  // When a capture came to `--until`.
+  std::optional<Time> stop_at_;  // When a signal asked a live one to stop.
   bool ended_ = false;
   bool adds_nothing_ = false;  // The feed was at `--until` from the start.
   bool interrupted_ = false;

@@ -47,16 +47,10 @@ void Quarantine::advance(Time now) {
     release_unrated();
 }
 
-void Quarantine::finish() {
-  drop_unrivalled();
-  release_unrated();
-}
-
 std::optional<Round> Quarantine::first_round() const {
-  const std::vector<Packet>& oldest = unrated_.empty() ? unrivalled_ : unrated_;
-  if (oldest.empty() || now_ - waiting_since_.value_or(now_) < kWorthAClaim) return {};
-  if (oldest.front().samples->rate_doubt == RateDoubt::disproved) return {};
-  return std::max(oldest.front().samples->position, backlog_.end()) / backlog_.round_bytes();
+  if (oldest().empty() || now_ - waiting_since_.value_or(now_) < kWorthAClaim) return {};
+  if (oldest().front().samples->rate_doubt == RateDoubt::disproved) return {};
+  return std::max(oldest().front().samples->position, backlog_.end()) / backlog_.round_bytes();
 }
 
 void Quarantine::check_rate(Packet packet) {

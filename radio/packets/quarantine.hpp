@@ -21,8 +21,9 @@ class Quarantine {
   void add(std::optional<Samples> samples, Time arrival);
   // No more packets are to be had for now. A stream that has fallen silent will show nothing more.
   void advance(Time now);
-  // Nor will one that has ended. What may have a rival is left out.
-  void finish();
+  // Nor will a capture that has ended. None of that waits for a rival, since one with two streams is refused.
+  void finish() { release_unrated(); }
+  bool holds_any_that_came_by(Time time) const { return !oldest().empty() && oldest().front().arrival <= time; }
   // How far the stream has got, with those that wait only for the rate.
   Position reached() const { return std::max(backlog_.end(), unrated_.empty() ? -kFar : unrated_end_); }
   // The first round for which it has had samples for a while.
@@ -35,6 +36,7 @@ class Quarantine {
     Time arrival{};
   };
 
+  const std::vector<Packet>& oldest() const { return unrated_.empty() ? unrivalled_ : unrated_; }
   void check_rate(Packet packet);
   void release_unrivalled();
   void drop_unrivalled();

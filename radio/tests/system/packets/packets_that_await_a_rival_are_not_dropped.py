@@ -2,7 +2,6 @@
 """A digitiser misses a pulse, and stamps one second twice. The second that follows has no rival, and must be logged
 though SIGTERM then ends the receiver. With --control it misses none."""
 # Bug: 1697
-# Open: always
 import socket
 import sys
 import time
