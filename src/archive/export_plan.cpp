@@ -10,6 +10,14 @@
 namespace tidelock::archive {
 namespace {
 
+// By part: the first cut that the run has passed with all its stages running.
+std::vector<Round> first_cuts_run(const Plan& run, const Graph& graph, const CutShape& shape) {
+  std::vector<Round> cuts = first_running_cuts(graph, shape, run.options.begins());
+  const std::vector<Round> began = run.first_cuts();
+  for (PartId part = 0; part < began.size(); ++part) cuts.at(part) = std::max(cuts.at(part), began[part]);
+  return cuts;
+}
+
 // By part: the first cut, from `floor` on, that the logs allow and at which the run should have kept a checkpoint.
 std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor) {
   const CutShape shape = cut_shape(graph);
@@ -42,7 +50,7 @@ class Planner {
       : observation_(observation),
         graph_(observation.graph()),
         shape_(cut_shape(graph_)),
-        running_(first_running_cuts(graph_, shape_, observation.plan().options.begins())),
+        running_(first_cuts_run(observation.plan(), graph_, shape_)),
         late_(observation.plan().options.late_start()),
         span_(span),
         floor_(floor),

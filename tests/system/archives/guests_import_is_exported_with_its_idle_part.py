@@ -4,7 +4,6 @@
 A late guest has a part with no feed and no output. A span of it is exported, imported, and exported again. That
 archive audits as different. With --control the guest begins in round 0."""
 # Bug: 1714
-# Open: always
 import os
 import sys
 
