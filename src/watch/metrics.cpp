@@ -80,8 +80,9 @@ void add_all_runs(Exposition& out, const Status& status) {
 
 bool waits_to_begin(const Status& status) {
   const std::optional<Guest>& guest = status.options.guest;
+  const bool is_due = guest && (status.options.clock.rate == 0 || status.scheduled > guest->from);
   return guest && status.lag_s() == 0 && std::ranges::none_of(status.logs, [&](const LogStatus& log) {
-           return log.committed > guest->from && (!log.is_feed || guest->follows(log.name));
+           return log.committed > guest->from && (!log.is_feed || (is_due && guest->follows(log.name)));
          });
 }
 

@@ -5,7 +5,6 @@ A host has been fed from a file, far ahead of its rate. Its guest's first round 
 the guest waits, as it should. The critical TidelockStalled must not hold for it.
 With --control the host's input ends before that round."""
 # Bug: 1713
-# Open: always
 import json
 import shutil
 import sys
