@@ -1,10 +1,14 @@
 # 1712: `reference` fails on a non-blocking pipe
 
-**Open.** Once the pipe is full, it exits 1 with `cannot write the output: Resource temporarily unavailable`.
+**How it showed.** Once the pipe is full, it exits 1 with `cannot write the output: Resource temporarily unavailable`.
 
 **Promise.** D4: `reference` gives the bytes that a cluster does.
 
 **Cause.** It writes through `fwrite`, which the fix of 1389 did not reach.
+
+**Fix.** It writes as `read` does, and waits until the pipe has room.
+
+**Cost.** One system call for each frame.
 
 **Test.** `tests/system/cli/reference_waits_for_a_non_blocking_pipe.py`.
 

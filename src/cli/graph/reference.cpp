@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cstdio>
 #include <future>
 
 #include "cli/command.hpp"
@@ -49,8 +48,8 @@ std::uint32_t find_output(const Graph& graph, const std::string& name) {
 
 int print_output(const Options& options) {
   // What a stage prints goes to standard error, and not among the frames.
-  std::FILE* const frames = fdopen(or_fail(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 3), "open the output"), "w");
-  if (frames == nullptr || dup2(STDERR_FILENO, STDOUT_FILENO) < 0) throw Failure("cannot open the output");
+  const Fd frames(or_fail(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 3), "open the output"));
+  or_fail(dup2(STDERR_FILENO, STDOUT_FILENO), "open the output");
   const auto [graph, catalog] = load_graph(options.graph);
   std::vector<std::uint32_t> outputs;
   outputs.reserve(options.outputs.size());
@@ -60,19 +59,14 @@ int print_output(const Options& options) {
   }
   ReferenceRun run(graph, catalog, synthetic_feeds(graph, options.synthetic.value_or(0)),
                    options.threads > 1 ? kRoundsWorthThreads : 1);
-  while (run.round() < options.rounds && !std::ferror(frames)) {
+  while (run.round() < options.rounds) {
     const Round first = run.round();
     run.step(std::min(run.most_rounds(), options.rounds - first),
              std::bind_front(share_out, graph.nodes.size(), options.threads));
     for (Round round = first; round < run.round(); ++round) {
-      for (const std::uint32_t output : outputs) {
-        const ByteView frame = run.output(output, round);
-        std::fwrite(frame.data(), 1, frame.size(), frames);
-      }
+      for (const std::uint32_t output : outputs) write_fully(frames.get(), run.output(output, round));
     }
   }
-  const bool has_failed = std::ferror(frames) != 0;
-  if (std::fclose(frames) != 0 || has_failed) throw Failure("cannot write the output: " + error_text());
   return 0;
 }
 

@@ -2,7 +2,6 @@
 """D4: `reference` gives the bytes that a cluster does, also into a pipe that whoever shares it has made non-blocking,
 as `read` does. With --control the pipe blocks."""
 # Bug: 1712
-# Open: always
 import os
 import select
 import subprocess
