@@ -160,13 +160,15 @@ struct Plan : Directory {
   HostLineage as_host;
   GuestLineage as_guest;
   std::map<LogId, std::set<MachineId>> former_sources;  // Kept running, since they may have what the head lacks.
+  std::uint64_t stopped_at = 0;                         // The number of the last such order, even if it had ended.
+  std::uint64_t under_way_since = 0;                    // The number of the submission that began or resumed it.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
             source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest,
-            former_sources)
+            former_sources, stopped_at, under_way_since)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -181,6 +183,7 @@ struct Plan : Directory {
   Position last_served() const { return unproven ? served : stamp(); }
   Sequence unexplained_switch() const { return as_host.unexplained_switch.value_or(switched_at); }
   bool has_started() const { return !placement.empty(); }
+  bool is_told_to_stop() const { return stopped_at > submitted_at; }
   bool has_had_one_schedule() const {
     return !host_was_rescheduled && (submission == run || (submission == kept_schedule && submission != 0));
   }

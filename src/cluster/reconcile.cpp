@@ -67,9 +67,11 @@ void absorb_orders(Plan& plan, const Plan& other, bool has_same_input) {
     std::tie(plan.submission, plan.submitted_at, plan.options, plan.origin_unix_ns) =
         std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
     plan.kept_schedule = other.kept_schedule;
+    plan.under_way_since = other.under_way_since;
     plan.submitted_in = std::max(plan.submitted_in, other.submitted_in);
     plan.halt();
   }
+  plan.stopped_at = std::max(plan.stopped_at, other.stopped_at);
   absorb_retention(plan, other, has_same_input);
   if (plan.state == RunState::done && ended_under < plan.submitted_at) plan.state = RunState::stopped;
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
@@ -409,7 +411,8 @@ bool have_same_input(const Plan& version, const Plan& plan) {
 
 void absorb_orders_of_fork(Plan& plan, Plan fork) {
   if (fork.state == RunState::done || fork.failed()) {  // Nobody ordered that.
-    std::tie(fork.state, fork.orders) = std::pair(RunState::running, fork.submitted_at);
+    std::tie(fork.state, fork.orders) = fork.is_told_to_stop() ? std::pair(RunState::stopped, fork.stopped_at)
+                                                               : std::pair(RunState::running, fork.submitted_at);
     fork.failure.clear();
   }
   absorb_orders(plan, fork, false);
@@ -481,6 +484,7 @@ void overrule(Plan& plan, const Plan& fork) {
 Plan as_fork(Plan version, RunId run) {
   version.forked_from = std::exchange(version.run, run);
   version.submitted_at = 0;  // Or it could pass for the latest run.
+  version.stopped_at = 0;
   version.enter(once_stopped(version.state));
   return version;
 }

@@ -210,12 +210,13 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     }
   }
   ClaimsAround claims;
-  std::set<std::pair<Sequence, RunId>> oldest_first;
+  std::set<std::tuple<std::uint64_t, Sequence, RunId>> oldest_first;
   for (const auto& [id, run] : state_.runs) {
     add_claims(claims.all, run.claims());
-    oldest_first.emplace(map().runs.at(id).submitted_in.sequence, id);
+    const Plan& plan = map().runs.at(id);
+    oldest_first.emplace(plan.under_way_since, plan.submitted_in.sequence, id);
   }
-  for (const auto& [began, id] : oldest_first) {
+  for (const auto& [began, scheduled, id] : oldest_first) {
     OpenRun& run = state_.runs.at(id);
     const Plan& plan = map().runs.at(id);
     Ties ties = state_.ties_of(plan, next);

@@ -519,7 +519,8 @@ void Recovery::note_output_ends(Plan& version, const ClusterRecord& cluster) con
 
 // False if both must be kept.
 bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs) {
-  if (run != version.run) version.submitted_at = version.orders = 0;  // Those orders were not given to the fork.
+  // Those orders were not given to the fork.
+  if (run != version.run) version.submitted_at = version.stopped_at = version.orders = 0;
   Plan& plan = next.runs.at(run);
   if (plan.state == RunState::deleted) return false;
   if (next.disks_missing_since(plan.served.sequence) < 2) keep_ended_outputs(version, inquiry_->seen_ends, plan);

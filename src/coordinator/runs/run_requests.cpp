@@ -92,10 +92,12 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   } else if (plan.has_had_one_schedule()) {
     plan.kept_schedule = request.submission;
   }
+  const bool goes_on = plan.state != RunState::idle && plan.under_way();
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;
   if (plan.first_submitted_at == 0) plan.first_submitted_at = plan.submitted_at;
   plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
+  if (!goes_on) plan.under_way_since = plan.submitted_at;
   plan.retentions = {{plan.stamp_at(map.history.next()), plan.options.retain}};
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
   if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
@@ -105,7 +107,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
 // One that has ended is given the order too, since a disk that is away may know of a resumption.
 void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time) {
   plan.state = once_stopped(plan.state);
-  plan.orders = cluster.next_order(plan, unix_time);
+  plan.stopped_at = plan.orders = cluster.next_order(plan, unix_time);
 }
 
 std::string remove(Plan& plan, ClusterMap& map, Duration unix_time) {

@@ -87,7 +87,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (has_failed(before.first) && before.second != plan.orders) recomputation_.note_failed_replay();
   if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
   if (is_no_longer_done(plan)) {
-    plan.enter(RunState::running);
+    plan.enter(plan.is_told_to_stop() ? RunState::stopped : RunState::running);
     plan.halt();
   }
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {

@@ -9,7 +9,6 @@ With --control the rate stays.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1681
-# Open: always
 import os
 import shutil
 import subprocess

@@ -6,7 +6,6 @@ its feed with --accept-loss.
 
 Right: it stays ended. Seen: it is running again. With --control nothing is sealed."""
 # Bug: 1682
-# Open: always
 import os
 import signal
 import subprocess

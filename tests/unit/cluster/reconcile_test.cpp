@@ -246,5 +246,19 @@ TEST(Reconcile, ARunGetsEachPinOfItsForkAsFarAsItHasNotTrimmedIt) {
   }
 }
 
+TEST(Reconcile, ARunObeysAStopThatItsForkGotWhenItHadEnded) {
+  for (const RunState ended : {RunState::done, RunState::failed}) {
+    for (const std::uint64_t stopped_at : {5, 20}) {
+      Plan plan = version_with({.tail = {.first = 400}}, 1);
+      Plan fork = version_with({.sealed = {{0, {0, 700}}}, .tail = {.epoch = make_epoch(1), .first = 700}}, 2);
+      plan.state = RunState::running;
+      plan.submitted_at = plan.orders = fork.submitted_at = 10;
+      std::tie(fork.state, fork.stopped_at, fork.orders) = std::tuple(ended, stopped_at, 20);
+      absorb_orders_of_fork(plan, fork);
+      EXPECT_EQ(plan.state, stopped_at > fork.submitted_at ? RunState::stopped : RunState::running);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidelock
