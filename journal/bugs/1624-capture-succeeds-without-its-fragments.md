@@ -9,7 +9,7 @@
 **Fix.** `Omissions` notes where unreadable packets came that went the stream's way. If the capture lacks samples just there, `receive` exits 1. One that is cut short or in fragments is enough, now also over IPv6, or four of another format.
 To fail for any `malformed` packet was rejected: captures have other traffic.
 
-**Cost.** Fragments are still not joined, and their gap is flagged if whole packets follow. Another thread's unreadable packets at a capture's very end give exit code 1 too.
+**Cost.** Fragments are still not joined, and their gap is flagged if whole packets follow. Another thread's unreadable packets at a capture's very end give exit code 1 too, unless [they have their headers](1690-fragments-by-another-route-pass.md).
 
 **Test.** `radio/tests/system/captures/capture_fails_if_its_packets_are_left_out.py`, and `Packets.UnreadableOnesOfACaptureCountWhereItsStreamLacksSamples`.
 

@@ -46,13 +46,13 @@ std::optional<Datagram> datagram_in(LinkLayer layer, ByteView packet, Tally& tal
   }
   const std::size_t length = udp.size() >= kUdpHeaderBytes ? big_endian(udp, 4, 2) : 0;
   if (udp.size() >= kUdpHeaderBytes) datagram.destination.port = big_endian(udp, 2, 2);
+  datagram.payload = after(udp.first(std::min(length, udp.size())), kUdpHeaderBytes);
   if (is_fragment || length < kUdpHeaderBytes || length > udp.size()) {
-    if (on_cut && is_start) on_cut(datagram);
+    if (on_cut && is_start) on_cut(datagram, length - std::min(length, kUdpHeaderBytes));
     return tally.leave_out(&Tally::malformed,
                            is_fragment ? "it is a fragment of a datagram; capture where the MTU is large enough"
                                        : "it is cut short; capture with a larger snapshot length");
   }
-  datagram.payload = udp.first(length).subspan(kUdpHeaderBytes);
   return datagram;
 }
 

@@ -2,8 +2,27 @@
 
 namespace tidelock::radio {
 namespace {
+
 constexpr std::size_t kMostRoutes = 4096;
+constexpr std::size_t kLongestHeaderBytes = 96;
+
+Rounds bytes_of(const Samples& samples) {
+  return {static_cast<Round>(std::max<Position>(samples.position, 0)),
+          static_cast<Round>(std::max<Position>(samples.end(), 0))};
+}
+
 }  // namespace
+
+void Omissions::note_cut(const Datagram& start, std::size_t whole_bytes) {
+  if (start.payload.size() < kLongestHeaderBytes) return note(start, kWitnesses);
+  std::vector<std::byte> padded(start.payload.begin(), start.payload.end());
+  padded.resize(whole_bytes);
+  Tally tally;
+  const auto samples = selector_.try_out({padded, start.arrival, start.sender, start.destination}, tally);
+  if (!samples && tally.foreign == 0) note(start, kWitnesses);
+  if (!samples || samples->values.empty()) return;
+  if (samples->origin.station == last_origin_.value_or(samples->origin).station) suspected_.add(bytes_of(*samples));
+}
 
 void Omissions::note(const Datagram& datagram, Position weight) {
   if (unread_.size() == kMostRoutes) unread_.clear();
@@ -13,13 +32,14 @@ void Omissions::note(const Datagram& datagram, Position weight) {
 bool Omissions::has_unread_of(const Origin& origin) const {
   return std::ranges::any_of(unread_, [&](const auto& entry) {
     const auto& [sender, destination] = entry.first;
-    return entry.second >= kWitnesses && sender == origin.sender && destination.covers(origin.destination);
+    const Declaration& declared = selector_.declaration();
+    return entry.second >= kWitnesses && (sender == origin.sender || declared.names(sender)) &&
+           (destination.covers(origin.destination) || declared.names(destination));
   });
 }
 
 void Omissions::note_read(const Samples& samples) {
-  const Rounds bytes{static_cast<Round>(std::max<Position>(samples.position, 0)),
-                     static_cast<Round>(std::max<Position>(samples.end(), 0))};
+  const Rounds bytes = bytes_of(samples);
   if (bytes.first > 0 && has_unread_of(samples.origin))
     suspected_.add({last_origin_ ? last_end_ : bytes.first - 1, bytes.first});
   unread_.clear();

@@ -1,18 +1,20 @@
-// Finds the samples that a capture has, or had, in packets that could not be read. Those have no stamp to go by. So
-// they count if they went the same way as the stream, and it lacks samples just where they came.
+// Finds the samples that a capture has, or had, in packets that could not be read. One that has kept its header goes
+// by that. Others count if they went one of the stream's ways, and it lacks samples just where they came.
 #pragma once
 
 #include <map>
 
 #include "core/round_set.hpp"
-#include "radio/packets/datagram.hpp"
+#include "radio/packets/selector.hpp"
 
 namespace tidelock::radio {
 
 class Omissions {
  public:
+  explicit Omissions(const Selector& selector) : selector_(selector) {}
+
   void note_read(const Samples& samples);
-  void note_cut(const Datagram& datagram) { note(datagram, kWitnesses); }  // It was sound when it was sent.
+  void note_cut(const Datagram& start, std::size_t whole_bytes = 0);  // It was sound when it was sent.
   void note_malformed(const Datagram& datagram) { note(datagram, 1); }
   // Once the capture has ended.
   std::optional<Position> first() const;
@@ -23,6 +25,7 @@ class Omissions {
   void note(const Datagram& datagram, Position weight);
   bool has_unread_of(const Origin& origin) const;
 
+  const Selector& selector_;
   std::map<std::pair<IpAddress, UdpAddress>, Position> unread_;  // Since the last that was read.
   std::optional<Origin> last_origin_;
   Round last_end_ = 0;

@@ -68,7 +68,7 @@ class Receiver {
   ReceiverOptions options_;
   Selector selector_;
   Tally tally_;
-  Omissions omissions_;
+  Omissions omissions_{selector_};
   Backlog backlog_;
   Sequencer sequencer_;
   Quarantine quarantine_;

@@ -22,13 +22,24 @@ void Selector::narrow_to(const Origin& digitiser) {
   format_->keep_to(declaration_.station = digitiser.station);
 }
 
+bool Selector::admits(const Datagram& datagram, Tally& tally) const {
+  if (!declaration_.senders.empty() && !declaration_.names(datagram.sender))
+    return tally.leave_out(&Tally::foreign, "it is from --sender " + datagram.sender.text()), false;
+  if (!declaration_.addresses.empty() && !declaration_.names(datagram.destination))
+    return tally.leave_out(&Tally::foreign, "it is sent --to " + datagram.destination.text()), false;
+  return true;
+}
+
+std::optional<Samples> Selector::try_out(const Datagram& datagram, Tally& tally) const {
+  if (!admits(datagram, tally)) return {};
+  const std::unique_ptr<Depacketiser> format = format_->copy();
+  format->note_position(reached_);
+  return format->take(datagram, tally);
+}
+
 std::optional<Samples> Selector::take(const Datagram& datagram, Tally& tally) {
   disputed_.reset();
-  if (!declaration_.senders.empty() && std::ranges::count(declaration_.senders, datagram.sender) == 0)
-    return tally.leave_out(&Tally::foreign, "it is from --sender " + datagram.sender.text());
-  const auto covers = [&](const UdpAddress& address) { return address.covers(datagram.destination); };
-  if (!declaration_.addresses.empty() && std::ranges::none_of(declaration_.addresses, covers))
-    return tally.leave_out(&Tally::foreign, "it is sent --to " + datagram.destination.text());
+  if (!admits(datagram, tally)) return {};
   std::optional<Samples> samples = format_->take(datagram, tally);
   if (!samples) return {};
 

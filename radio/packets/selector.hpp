@@ -2,6 +2,7 @@
 // most: a receiver that has just started would guess otherwise than the one before it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "radio/packets/datagram.hpp"
@@ -15,6 +16,10 @@ struct Declaration {
   std::optional<std::uint64_t> station;
   std::vector<UdpAddress> addresses;
 
+  bool names(const IpAddress& sender) const { return std::ranges::count(senders, sender) > 0; }
+  bool names(const UdpAddress& destination) const {
+    return std::ranges::any_of(addresses, [&](const UdpAddress& address) { return address.covers(destination); });
+  }
   bool names_a_digitiser() const { return !senders.empty() || station.has_value(); }
   bool is_complete() const {  // No two origins can fit it.
     return senders.size() == 1 && station && !addresses.empty() && !addresses.front().host.is_any();
@@ -29,7 +34,9 @@ class Selector {
   void note_position(Position of_the_stream) { format_->note_position(reached_ = of_the_stream); }
   // Accounts for a datagram that gives no samples of the declared stream.
   std::optional<Samples> take(const Datagram& datagram, Tally& tally);
-  // Where that datagram contradicted an earlier one, if it did.
+  // What it would make of one, from which it learns nothing.
+  std::optional<Samples> try_out(const Datagram& datagram, Tally& tally) const;
+  // Where the last that it took contradicted an earlier one, if it did.
   std::optional<Position> disputed() const { return disputed_; }
   // They have done so lately, so samples that it gives now may yet meet their rivals.
   bool has_two_streams() const { return rivalry_.has_two_streams(); }
@@ -48,6 +55,7 @@ class Selector {
     std::uint64_t packets = 0;
   };
 
+  bool admits(const Datagram& datagram, Tally& tally) const;
   bool count_as_one(const Origin& one, const Origin& other) const;
   Heard& note_origin(const Origin& origin);
 

@@ -456,6 +456,30 @@ TEST_F(Packets, UnreadableOnesOfACaptureCountWhereItsStreamLacksSamples) {
   EXPECT_EQ(receiver->omissions().first(), 60 * kBytes);
 }
 
+TEST_F(Packets, ACutOneThatHasItsHeaderCountsJustIfItsStreamLacksItWhicheverWayItWent) {
+  const auto cut = [&](Position number, std::uint32_t station, std::uint32_t thread) {
+    VdifHeader header = VdifHeader::at(k2020);
+    header.format.parts = 1, header.format.station = station, header.thread = thread;
+    const Buffer packet = make_vdif_packet(header, 1000 * kBytes, number * kBytes, std::vector<std::byte>(kBytes));
+    receiver->omissions().note_cut({packet.view().first(100), now, host(2), {host(101), 7149}}, packet.size());
+  };
+  for (const Declaration& declared : {Declaration{}, Declaration{.station = 0}}) {
+    start_capture(declared), capture(0, 10), cut(9, 0, 0), cut(10, 7, 0), cut(10, 0, 1);
+    EXPECT_EQ(receiver->omissions().first(), std::nullopt);
+    cut(15, 0, 0), capture(10, 15), capture(16, 20);
+    EXPECT_EQ(receiver->omissions().first(), 15 * kBytes);
+  }
+}
+
+TEST_F(Packets, OneWithNoHeaderCountsIfItWentAnyDeclaredWay) {
+  start_capture({.senders = {sender, host(2)}, .addresses = {address, {host(101), 7148}}}), capture(0, 10);
+  receiver->omissions().note_cut({{}, now, host(3), address});
+  receiver->omissions().note_cut({{}, now, sender, {host(102), 7148}});
+  EXPECT_EQ(receiver->omissions().first(), std::nullopt);
+  receiver->omissions().note_cut({{}, now, host(2), {host(101), 7148}});
+  EXPECT_EQ(receiver->omissions().first(), 10 * kBytes);
+}
+
 TEST_F(Packets, OfTwoStreamsNoneIsTakenBecauseItsRivalWasLost) {
   for (Position number = 0; number < 5000; ++number) {
     wait(1ms);

@@ -3,7 +3,6 @@
 path, which has another address and a smaller MTU. Those packets must be logged, or `receive` must fail. In `turned` it
 is the destination that changes. With --control the addresses stay."""
 # Bug: 1690
-# Open: always
 # Cases: turned
 import struct
 import sys
