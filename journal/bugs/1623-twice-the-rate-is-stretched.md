@@ -9,7 +9,7 @@
 **Fix.** `VdifRateCheck` sees those frames too. A rate is borne out only when a second has ended where it should, and [until then packets wait](1550-short-pipe-of-half-the-rate-succeeds.md). A capture is refused with exit code 2.
 After frames have counted on, each later second waits until its own end has judged it. To drop the stream from then on would lose a night to one missed pulse.
 
-**Cost.** After such a pulse the feed stands for a second. If the rate changes during the night, the first second of the new rate is logged before its end shows that.
+**Cost.** After such a pulse the feed stands for a second. If the rate changes during the night, [the first second or two of the new rate are logged](1960-first-seconds-of-a-new-rate-are-logged.md) before their ends show that.
 
 **Test.** `radio/tests/system/captures/stream_of_twice_the_rate_is_refused.py`, and `Packets.ASecondThatCountsOnCostsNoneOfTheNextUnlessThatDoesSoToo`.
 

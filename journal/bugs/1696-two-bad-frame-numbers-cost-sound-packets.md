@@ -9,10 +9,11 @@
 **Fix.** Frames beyond a second's end disprove the rate only if there are more than 8, or a tenth of a second's worth, or if the second before had some too.
 Once the rate has been borne out, that second must also have come near its end.
 
-**Cost.** A rate that is too low by no more than those few frames shows a second later, and two seconds are logged at it.
+That still refused a capture whose first second counted on for longer, and a bit that stuck for longer in a second's last tenth cost the rest of it, or all of the next.
+So such frames are now judged when the next one fits. If the stream has left room for them, they only had wrong numbers, and say nothing of the rate: a higher one adds frames.
 
-**What remains.** A capture whose first second counts on for longer looks like one of a higher rate, and is refused. A bit that sticks for longer within a second's last tenth costs the rest of that tenth.
+**Cost.** A rate that is too low by no more than those few frames shows a second later.
 
-**Test.** `radio/tests/system/packets/two_bad_frame_numbers_cost_no_other_packet.py`
+**Test.** `radio/tests/system/packets/two_bad_frame_numbers_cost_no_other_packet.py`, and `PacketRates.Nor*`.
 
 **Found by** a tester of the fixes to the inputs.

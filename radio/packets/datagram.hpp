@@ -73,6 +73,7 @@ class Depacketiser {
   // How the packets so far contradict the sample rate, if they do.
   virtual std::string misfit(bool /*has_ended*/) const { return {}; }
   virtual std::string misfit_of(const Origin& /*stream*/) const { return {}; }  // If it were to end here.
+  virtual std::optional<Position> change_of_rate() const { return {}; }         // Once a capture has ended.
   virtual bool has_begun_more() const { return false; }  // It has part of something later than all that it gave.
   void keep_to(std::optional<std::uint64_t> station) { station_ = station; }
 

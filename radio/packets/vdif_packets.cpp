@@ -58,7 +58,8 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   const Origin origin{datagram.sender, format.station, datagram.destination};
   if (streams_.size() > kMostStreams) streams_.clear();
   Stream& stream = streams_[origin];
-  if (!header.invalid) stream.rate.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
+  if (!header.invalid)
+    stream.rate.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate), datagram.arrival);
   if (std::string misfit = header.misfit(options_.sample_rate); !misfit.empty())
     return tally.leave_out(&Tally::malformed, std::move(misfit));
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
@@ -80,7 +81,7 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
 
 std::string VdifDepacketiser::misfit(bool has_ended) const {
   for (const auto& [origin, stream] : streams_) {
-    if (std::string misfit = stream.rate.misfit(has_ended); !misfit.empty() && !stream.rate.may_have_slipped())
+    if (std::string misfit = stream.rate.misfit(has_ended); !misfit.empty() && !stream.rate.was_right_at_first())
       return misfit;
   }
   return {};
@@ -89,6 +90,14 @@ std::string VdifDepacketiser::misfit(bool has_ended) const {
 std::string VdifDepacketiser::misfit_of(const Origin& stream) const {
   const auto found = streams_.find(stream);
   return found != streams_.end() ? found->second.rate.misfit(true) : "";
+}
+
+std::optional<Position> VdifDepacketiser::change_of_rate() const {
+  for (const auto& [origin, stream] : streams_) {
+    if (const auto frame = stream.rate.first_changed(); frame && options_.start)
+      return frame->position(*options_.start, options_.sample_rate);
+  }
+  return {};
 }
 
 Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values) {

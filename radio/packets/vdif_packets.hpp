@@ -16,6 +16,7 @@ class VdifDepacketiser final : public Depacketiser {
   std::string advice() const override { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
   std::string misfit(bool has_ended) const override;
   std::string misfit_of(const Origin& stream) const override;
+  std::optional<Position> change_of_rate() const override;
 
  private:
   struct Stream {

@@ -2,7 +2,6 @@
 """A capture of two seconds has 128 frames in each, and the feed is said to have 125. It must not be logged stretched,
 with exit code 0. With --control the rate is the right one."""
 # Bug: 1720
-# Open: always
 import sys
 
 from radio_support.packets import pcap
