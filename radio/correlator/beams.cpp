@@ -38,12 +38,14 @@ Beam parse_beam(const std::string& text) {
   const std::size_t colon = text.find(':');
   const std::size_t comma = text.find(',');
   const std::string name = text.substr(0, colon);
-  const auto fits = [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '_' || letter == '-'; };
+  const auto fits = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '_' || letter == '+' || letter == '-';
+  };
   // Hours and minutes have a colon between them too, so a name cannot be a number.
   insist(colon < comma && comma != std::string::npos && name.find_first_not_of("0123456789") != std::string::npos,
          fmt::format("'{}' is no beam; write NAME:RA,DEC", text));
   insist(name.size() <= 64 && std::ranges::all_of(name, fits),
-         "a beam's name is up to 64 letters, digits, '_' and '-'");
+         "a beam's name is up to 64 letters, digits, '_', '+' and '-'");
   const Direction towards = parse_direction(text.substr(colon + 1, comma - colon - 1), text.substr(comma + 1));
   insist(in_range({.centre = towards}),
          fmt::format("'{}' is no place; give right ascension, then declination, within 90 degrees", text));

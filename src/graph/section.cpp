@@ -84,7 +84,7 @@ std::span<const std::int64_t> integers_in(const Value& value) {
 }
 
 bool fits_a_name(char c) {
-  return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '_' || c == '-';
+  return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '_' || c == '+' || c == '-';
 }
 
 // Where the comment or the string that starts at `at` ends.
@@ -184,7 +184,7 @@ std::string Section::name(const std::string& key) const {
   std::string name = text(key);
   if (name.empty() || name.size() > kLongestName || !std::ranges::all_of(name, fits_a_name)) {
     fail(key, fmt::format("'{}' is not a name", name),
-         fmt::format("use 1 to {} letters, digits, '_' and '-'", kLongestName));
+         fmt::format("use 1 to {} letters, digits, '_', '+' and '-'", kLongestName));
   }
   return name;
 }

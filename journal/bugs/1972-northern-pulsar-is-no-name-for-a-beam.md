@@ -1,0 +1,11 @@
+# 1972: A beam cannot be named for a northern pulsar
+
+**How it showed.** `--beam B0329+54:53.2,54.6` was refused, while `B0833-45` was taken.
+
+**Cause.** A beam is an output of its name, and no name in a graph could have a `+`.
+
+**Fix.** Now it may. To write `_` in its place would have put a name that no catalogue has into the SIGPROC file.
+
+**Test.** `radio/tests/system/correlator/beam_keeps_a_pulsars_name.py`.
+
+**Found by** a tester of the correlator.
