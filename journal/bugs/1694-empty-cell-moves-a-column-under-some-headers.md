@@ -1,11 +1,18 @@
 # 1694: Under some headers, an empty cell between tabs still moves the columns
 
-**Open.** A row of gains has no gain, and a phase of 30. That is taken for a gain of 30, with exit code 0. It happens if the header has a tab after its `#`, has spaces behind a `#`, or has an empty column before the notes.
+**How it showed.** A row of gains had no gain, and a phase of 30. That was taken for a gain of 30, with exit code 0. It happened if the header had a tab after its `#`, had spaces behind a `#`, or had an empty column before the notes, and with no header.
 
 **Promise.** Gains may be divided by tabs, under a header that may be behind a `#` (docs/correlator.md).
 
-**Cause.** `for_each_row` divides at tabs only if the header has just one between any two titles, and no other. This remains of 1621.
+**Cause.** The fix of [1621](1621-empty-cell-between-tabs-moves-columns.md) guessed from the header alone what a row's tabs meant. A wider guess would have made [1693](1693-sound-tables-are-refused.md) worse.
 
-**Test.** `radio/tests/system/correlator/empty_cell_under_any_header_moves_no_column.py`
+**Fix.** A row with tabs is divided at each tab, at runs of tabs, and at any white space. The table's own parser says which of those make sense, or would with their empty cells filled in. If two do and they differ, the row is refused, and the message gives both (`radio/correlator/table_file`).
+
+**Wrong guess.** That counting cells would do. `ant0 5 _ 30` and `+60 deep _ 200.5 -40.25` both have just the header's tabs. Only the values show that 30 can be a phase, and -40.25 no intent.
+
+**Cost.** A typed row that a spreadsheet with an empty cell could have saved is refused. A row with tabs is parsed up to a dozen times.
+A name such as `Mark 2`, in a row that lacks both its last value and the tab before that, is the same text as a sound row with one space in it, and is read as that.
+
+**Test.** `radio/tests/system/correlator/empty_cell_under_any_header_moves_no_column.py`, and `Spellings.ARowThatMakesSenseInTwoWaysIsRefused`.
 
 **Found by** a tester of the fixes to the inputs.

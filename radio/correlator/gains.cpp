@@ -4,6 +4,7 @@
 
 #include "radio/correlator/layout.hpp"
 #include "radio/correlator/remarks.hpp"
+#include "radio/correlator/table_file.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -36,18 +37,26 @@ std::vector<Correction> parse_gains(const std::string& text, const std::string& 
                                        {{"channel", "channels", "chan"}},
                                        {{"gain", "amplitude", "amp"}},
                                        {{"phase"}, kDegrees}};
-  std::set<std::vector<std::string>> headers;
-  const auto remarks = for_each_row(text, path, ShortRows::allowed, [&](const Row& written) {
-    const Row row = written.with_titles(columns, 3);
-    headers.insert(row.titles);
-    const std::vector<std::string> words = row.in_order(columns, 3);
+  const auto correction_in = [&](const Row& row) {
+    const std::vector<std::string> words = row.with_titles(columns, 3).in_order(columns, 3);
     insist(words.size() == 3 || words.size() == 4, "write ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
     Correction correction = {.tag = Correction::kTag,
                              .gain = number_in<double>(words[2]),
                              .phase_deg = words.size() == 4 ? number_in<double>(words[3]) : 0};
     set_channels(correction, words[1], channels);
     insist(correction.in_range(), "keep the gain within 0 to 1e6, and the phase within 360 degrees");
-    for (const std::size_t input : inputs_named(inputs, words[0])) {
+    return std::pair(correction, inputs_named(inputs, words[0]));
+  };
+  const auto meaning_of = [&](const Row& row) {
+    const auto [each, named] = correction_in(row);
+    return fmt::format("{} {}-{} {} {}", fmt::join(named, ","), each.first_channel, each.last_channel, each.gain,
+                       each.phase_deg);
+  };
+  std::set<std::vector<std::string>> headers;
+  const auto remarks = for_each_row(text, path, {columns, ShortRows::allowed, meaning_of}, [&](const Row& row) {
+    headers.insert(row.with_titles(columns, 3).titles);
+    auto [correction, named] = correction_in(row);
+    for (const std::size_t input : named) {
       correction.input = static_cast<std::uint16_t>(input);
       corrections.push_back(correction);
     }

@@ -5,6 +5,7 @@
 
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/remarks.hpp"
+#include "radio/correlator/table_file.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -37,6 +38,13 @@ constexpr const char* kRemedy =
     "say what they are, with --layout-frame enu, itrf-offsets, or wgs84 for degrees of latitude and longitude";
 constexpr double kLargestDishM = 600;
 const Column kDiameter = {{"diameter", "diam", "dishdiam", "dishdiameter"}, kMetres};
+
+std::vector<Column> known_columns() {
+  std::vector<Column> known = kNames;
+  known.push_back(kDiameter);
+  for (const Axes& axes : kAxes) std::ranges::copy(axes.columns, std::back_inserter(known));
+  return known;
+}
 
 // CASA's files have comments such as "# coordsys=LOC (local tangent plane)".
 Settings settings_in(const std::string& text, const std::string& path) {
@@ -92,6 +100,13 @@ class LayoutReader {
     if (const auto diameter = row.find(kDiameter)) file_.dishes_m.push_back(metres_in(*diameter));
   }
 
+  std::string meaning_of(const Row& row) const {
+    LayoutReader trial = *this;
+    trial.add(row);
+    return fmt::format("{} {} {}", trial.file_.antennas.back().name, fmt::join(trial.places_.back(), " "),
+                       fmt::join(trial.file_.dishes_m, " "));
+  }
+
   LayoutFile finish() && {
     insist(!places_.empty(), "it has no antennas; write a line for each: a name, then metres east, north and up");
     insist(file_.dishes_m.empty() || file_.dishes_m.size() == places_.size(), "give every antenna a diameter, or none");
@@ -142,13 +157,6 @@ class LayoutReader {
     frame_ = frame;
   }
 
-  static std::vector<std::string> titles_behind_hash(const Row& row, std::size_t cells) {
-    std::vector<Column> known = kNames;
-    known.push_back(kDiameter);
-    for (const Axes& axes : kAxes) std::ranges::copy(axes.columns, std::back_inserter(known));
-    return row.titles_in_remarks(known, cells);
-  }
-
   // Ours are NAME A B C, and CASA's X Y Z DIAMETER [PAD ...].
   std::vector<std::string> usual_titles(Words cells) {
     const bool has_four_numbers = cells.size() >= 4 && std::ranges::all_of(cells.first(4), is_number);
@@ -167,7 +175,7 @@ class LayoutReader {
     const auto has_title = [](const std::string& cell) { return cell.find('=') != std::string::npos; };
     const auto titled = std::ranges::find_if(row.cells, has_title);
     const Words plain(row.cells.begin(), titled);
-    if (!is_casas_) header_ = row.titles = titles_behind_hash(row, plain.size());
+    if (!is_casas_) header_ = row.titles = row.titles_in_remarks(known_columns(), plain.size());
     if (row.titles.empty()) row.titles = usual_titles(plain);
     row.titles.resize(plain.size());
     for (std::string& cell : std::span(titled, row.cells.end())) {
@@ -282,7 +290,9 @@ LayoutFile parse_layout(const std::string& text, const std::string& path, std::o
                         std::optional<LayoutFrame> frame) {
   const Settings settings = settings_in(text, path);
   LayoutReader reader = naming(path, [&] { return LayoutReader(settings, site, frame); });
-  const auto remarks = for_each_row(text, path, ShortRows::refused, [&](const Row& row) { reader.add(row); });
+  const TableKind kind = {known_columns(), ShortRows::refused,
+                          [empty = reader](const Row& row) { return empty.meaning_of(row); }};
+  const auto remarks = for_each_row(text, path, kind, [&](const Row& row) { reader.add(row); });
   if (!settings.contains("coordsys")) check_remarks(remarks, path, reader.reading());  // CASA's format leaves no doubt.
   return naming(path, [&] { return std::move(reader).finish(); });
 }

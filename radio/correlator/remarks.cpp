@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/tokenizer.hpp>
+#include <cstring>
+#include <set>
 
 namespace tidelock::radio {
 namespace {
@@ -11,6 +13,19 @@ using Texts = std::vector<std::string>;
 const Texts kBeforeUnits = words_of("in unit units are equinox epoch frame");
 const Texts kForAllColumns =
     words_of("unit units equinox epoch frame all angles coordinates coords distances offsets places positions values");
+// A unit is the table's unless its clause is about one of these, and about no column.
+const Texts kOtherMatters = words_of(
+    "accuracy precision resolution error errors uncertainty uncertainties rms residuals cable cables fibre fibres "
+    "fiber "
+    "fibers delay delays diameter diameters size sizes wavelength duration durations loss attenuation snr");
+// After a unit or a frame, these make it part of a name.
+const Texts kDescribed = words_of(
+    "accuracy precision resolution level wave band plane centre center bulge halo pole survey clusters pulsars "
+    "sources order range");
+const Texts kAmounts = words_of("few several nearest some one two three four five six seven eight nine ten twelve");
+const Texts kQualifiers = words_of("of decimal us survey international");
+const Texts kArticles = words_of("the a an each every");
+const Texts kPrepositions = words_of("per for by of vs versus against on at");
 
 bool has(const Texts& texts, const std::string& text) { return std::ranges::count(texts, text) > 0; }
 bool has_any(const Texts& texts, const Texts& of) { return std::ranges::find_first_of(texts, of) != texts.end(); }
@@ -26,12 +41,15 @@ struct Term {
   std::string word;
   Texts attached = {};
   bool is_in_brackets = false;
+  std::size_t clause = 0;
+  bool follows_stop = false;  // Or a colon, a comma or a dash.
 };
 
 std::vector<Term> terms_of(const std::string& text) {
-  const Texts parts = split(text, " \t,;|#\"{}", "()[]");
+  const Texts parts = split(text, " \t|#\"{}", "()[],;");
   std::vector<Term> terms;
   bool is_in_brackets = false;
+  std::size_t clause = 0;
   const auto closes = [&](std::size_t at) { return at < parts.size() && (parts[at] == ")" || parts[at] == "]"); };
   for (std::size_t at = 0; at < parts.size(); ++at) {
     const bool opens = parts[at] == "(" || parts[at] == "[";
@@ -39,13 +57,21 @@ std::vector<Term> terms_of(const std::string& text) {
       for (const std::string& word : split(parts[++at], ":/_")) terms.back().attached.push_back(title_of(word));
     } else if (opens || closes(at)) {
       is_in_brackets = opens;
+    } else if (parts[at] == "," || parts[at] == ";") {
+      ++clause;
     } else {
       for (const std::string& each : split(parts[at], begins_as_number(parts[at]) ? "" : ":/=")) {
         Texts words = split(each, "_");
         std::ranges::transform(words, words.begin(), title_of);
         if (words.empty() || words[0].empty()) continue;
-        terms.push_back({each, words[0], {words.begin() + 1, words.end()}, is_in_brackets});
+        terms.push_back({each,
+                         words[0],
+                         {words.begin() + 1, words.end()},
+                         is_in_brackets,
+                         clause,
+                         at > 0 && std::strchr(".:,;-", parts[at - 1].back()) != nullptr});
       }
+      if (parts[at].ends_with('.')) ++clause;
     }
   }
   return terms;
@@ -63,9 +89,25 @@ class Comment {
   Comment(const Remark& remark, const Reading& reading)
       : reading_(reading), terms_(terms_of(remark.text)), is_among_rows_(remark.is_among_rows) {
     for (Term& term : terms_) {
-      const Column* column = column_of(term);
-      if (column && std::ranges::count(named_, column, &Named::column) == 0) named_.push_back({column, &term});
-      others_ += !column && has(reading.other_titles, term.word) ? 1 : 0;
+      columns_.push_back(column_of(term));
+      words_.insert(term.word);
+    }
+    // Where three titles stand in a row, those are the list, whatever words lead up to it.
+    const std::size_t list =
+        std::search_n(columns_.begin(), columns_.end(), 3, nullptr, std::not_equal_to()) - columns_.begin();
+    for (std::size_t count = 0; count < terms_.size(); ++count) {
+      const std::size_t at = (list + count) % terms_.size();
+      if ((at < list || at >= list + 3) && is_prose(at)) continue;
+      const Column* column = columns_[at];
+      if (column && std::ranges::count(named_, column, &Named::column) == 0) named_.push_back({column, &terms_[at]});
+      others_ += !column && has(reading.other_titles, terms_[at].word) ? 1 : 0;
+    }
+    std::ranges::sort(named_, {}, &Named::term);
+    for (std::size_t at = 0; at < terms_.size(); ++at) {
+      const auto is_in_it = [&](const Column& column) { return has(column.units, beside(at, 2)); };
+      if (terms_[at].word == "converted" && beside(at, 1) == "to" && !says("not") && !says("be") &&
+          std::ranges::any_of(reading.columns, is_in_it))
+        converted_at_ = at;
     }
   }
 
@@ -97,10 +139,30 @@ class Comment {
     return nullptr;
   }
 
+  // The word so many places from a term, if it is in the same clause.
+  std::string beside(std::size_t at, int places) const {
+    const std::size_t other = at + places;
+    return other < terms_.size() && terms_[other].clause == terms_[at].clause ? terms_[other].word : "";
+  }
+  std::string word_before(std::size_t at) const { return beside(at, has(kArticles, beside(at, -1)) ? -2 : -1); }
+  bool says(const char* word) const { return words_.contains(word); }
+
+  // A title names no column in "phase per antenna and channel", "Dec 2026" or "the east and west arms".
+  bool is_prose(std::size_t at) const {
+    const std::string& word = terms_[at].word;
+    if ((word == "west" && says("east")) || (word == "south" && says("north"))) return true;
+    const auto is_day_or_year = [](const std::string& each) { return each.size() > 1 && begins_as_number(each); };
+    if (word == "dec" && beside(at, 1) != "2000" && is_day_or_year(beside(at, 1))) return true;
+    const std::size_t first = beside(at, -1) == "and" && at > 1 && columns_[at - 2] ? at - 2 : at;
+    return !named_.empty() && has(kPrepositions, word_before(first));
+  }
+
   // A sentence is mostly other words, and "lat -30.7 lon 21.4 height 1050" is about one place.
   bool lists_columns() const {
     const std::size_t titles = named_.size() + others_;
     if (std::ranges::count_if(terms_, is_value) > 1) return false;
+    const auto is_title = [&](const Term& term) { return term.word == "name" || columns_[&term - terms_.data()]; };
+    if (titles == 2 && !is_among_rows_ && std::ranges::all_of(terms_, is_title)) return true;
     return has_unknown_title() || (titles >= 3 && terms_.size() <= (is_among_rows_ ? titles + 1 : 3 * titles));
   }
 
@@ -129,24 +191,50 @@ class Comment {
            !std::ranges::all_of(each.term->attached, says_nothing);
   }
 
-  // A sentence does in "positions in km", and not in "positions 3 km from the road".
+  // A sentence does in "in km", and not in "cable lengths in km".
   bool states_other_unit(bool is_list) const {
-    const auto is_for_all = [](const Term& term) { return has(kForAllColumns, term.word); };
-    const auto has_units = [](const Named& each) { return !each.column->units.empty(); };
-    if (std::ranges::none_of(named_, has_units) && std::ranges::none_of(terms_, is_for_all)) return false;
+    const auto phrase_of = [](const Term& term) { return std::pair(term.clause, term.is_in_brackets); };
+    std::set<std::pair<std::size_t, bool>> about_table;
+    std::set<std::pair<std::size_t, bool>> about_others;
+    for (std::size_t at = 0; at < terms_.size(); ++at) {
+      const bool names_values = has(kForAllColumns, terms_[at].word) || (columns_[at] && !columns_[at]->units.empty());
+      if (names_values && !has(kOtherMatters, beside(at, 1))) about_table.insert(phrase_of(terms_[at]));
+      if (has(kOtherMatters, terms_[at].word)) about_others.insert(phrase_of(terms_[at]));
+    }
+    const bool is_heading = !is_among_rows_ && terms_.size() <= 2;
     for (std::size_t at = 0; at < terms_.size(); ++at) {
       const Term& term = terms_[at];
-      if (has_any(term.attached, reading_.other_units)) return true;
-      const std::string before = at > 0 ? terms_[at - 1].word : "";
-      if (!has(reading_.other_units, term.word) || begins_as_number(before) || before == "from") continue;
-      if (is_list || term.is_in_brackets || has(kBeforeUnits, before) || has(kForAllColumns, before)) return true;
-      if (at + 1 < terms_.size() && is_for_all(terms_[at + 1])) return true;
+      if (about_others.contains(phrase_of(term)) && !about_table.contains(phrase_of(term))) continue;
+      const bool may_be_bare = !about_table.empty() || !is_among_rows_;
+      if (may_be_bare && !has(kOtherMatters, term.word) && has_any(term.attached, reading_.other_units)) return true;
+      if (!is_other_unit(at)) continue;
+      std::size_t first = at;
+      while (first > 0 && has(kQualifiers, terms_[first - 1].word)) --first;
+      const std::string before = first > 0 ? terms_[first - 1].word : "";
+      if (is_list || has(kBeforeUnits, before) || has(kForAllColumns, before) || has(kForAllColumns, beside(at, 1)))
+        return true;
+      if (word_before(at) == "to" && says("converted")) return true;
+      const bool ends_clause = beside(at, 1).empty();
+      if (may_be_bare && (term.is_in_brackets || (ends_clause && (is_heading || term.follows_stop)))) return true;
     }
     return false;
   }
 
+  // It is none of the table's in "3 km", "cm accuracy", "not in feet", "from the ITRF" or "feet, converted to metres".
+  bool is_other_unit(std::size_t at) const {
+    const std::string before = word_before(at);
+    if (!has(reading_.other_units, terms_[at].word) || begins_as_number(before) || before == "from") return false;
+    const std::string next = beside(at, 1);
+    if (has(kAmounts, before)) return false;
+    if (has(kDescribed, next) || before == "not" || (before == "in" && beside(at, -2) == "not")) return false;
+    return at >= converted_at_;
+  }
+
   const Reading& reading_;
   std::vector<Term> terms_;
+  std::vector<const Column*> columns_;  // That each term could name.
+  std::set<std::string> words_;
+  std::size_t converted_at_ = 0;  // The units before this term are those that the values used to have.
   bool is_among_rows_;
   std::vector<Named> named_;  // Where it first names each column.
   std::size_t others_ = 0;

@@ -8,6 +8,7 @@
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/astrometry.hpp"
 #include "radio/correlator/remarks.hpp"
+#include "radio/correlator/table_file.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/stages/schedule.hpp"
 
@@ -122,13 +123,18 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
                                        {{"ra", "raj2000", "rightascension"}, {"deg", "degrees", "hms"}},
                                        {{"dec", "decj2000", "dej2000", "declination"}, kDegrees},
                                        {{"intent", "type"}}};
-  std::set<Forms> forms;
-  const auto remarks = for_each_row(text, path, ShortRows::allowed, [&](const Row& written) {
-    const Row row = written.with_titles(columns, 4);
+  const auto scan_in = [&](const Row& row) {
     const std::vector<std::string> words = row.in_order(columns, 4);
     insist(!words.empty(), fmt::format("write a scan as {}", kScanForms));
     check_units(row, columns[2], columns[3]);
-    const Scan scan = parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
+    return parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
+  };
+  const auto meaning_of = [&](const Row& row) { return to_parameter({scan_in(row.with_titles(columns, 4))}); };
+  std::set<Forms> forms;
+  const auto remarks = for_each_row(text, path, {columns, ShortRows::allowed, meaning_of}, [&](const Row& written) {
+    const Row row = written.with_titles(columns, 4);
+    const std::vector<std::string> words = row.in_order(columns, 4);
+    const Scan scan = scan_in(row);
     insist(scans.empty() || divide_up(scans.back().from, clock.integration) < divide_up(scan.from, clock.integration),
            "begin each scan at least an integration after the last");
     scans.push_back(scan);

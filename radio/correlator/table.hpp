@@ -15,6 +15,8 @@ struct Column {
 bool goes_by(const Column& column, const std::string& title);
 inline const std::vector<std::string> kMetres = {"m", "metres", "meters"};
 inline const std::vector<std::string> kDegrees = {"deg", "degrees", "dms"};
+// pandas numbers its rows in a column with no title.
+inline const Column kForPeople = {{"", "comment", "comments", "description", "note", "notes", "remark", "remarks"}};
 
 struct Row {
   std::vector<std::string> titles;  // As title_of() gives them, one for each cell; or none, if the file has no header.
@@ -42,14 +44,6 @@ struct Remark {
 // Its letters and digits, in lower case: "East (m)" and "east_m" are both "eastm".
 std::string title_of(const std::string& text);
 bool begins_as_number(const std::string& cell);
-
-// Between spaces, nothing shows which cell a short row lacks. That is safe only if no value could pass for another.
-enum class ShortRows { allowed, refused };
-
-// Cells are divided by semicolons, commas, tabs or spaces, and may be quoted. A first row in which nothing begins as a
-// number is a header, or a caption if a longer such row follows. `#` starts a comment. It puts the file and the line
-// before the complaints of `take`. Returns the comments, for check_remarks().
-[[nodiscard]] std::vector<Remark> for_each_row(const std::string& text, const std::string& path, ShortRows short_rows,
-                                               const std::function<void(const Row&)>& take);
+std::vector<std::string> without_empty_end(std::vector<std::string> cells);
 
 }  // namespace tidelock::radio

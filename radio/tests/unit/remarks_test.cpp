@@ -63,6 +63,25 @@ TEST(Remarks, OfGains) {
          {"Gains of 2026-05-12", "antenna channel(s) gain(linear) phase(deg)"});
 }
 
+TEST(Remarks, AUnitIsTheTablesUnlessItIsSaidOfSomethingElse) {
+  expect(layout, "a 0 0 0\nb 100 20 0\n",
+         {"in feet", "feet", "(km)", "VLA pads in ns", "Our new layout (feet)", "Our new layout, km", "units of feet",
+          "Our new layout - feet", "surveyed in US survey feet", "converted from metres to feet", "in feet, not metres",
+          "cables in metres, positions in feet", "positions and cable lengths in feet", "offsets from the hut in km",
+          "in feet, to be converted to metres", "name north east"},
+         {"in metres", "in metres, not in feet", "positions in metres; cable lengths in feet", "position errors in mm",
+          "surveyed in feet, converted to metres", "positions surveyed with GPS (cm accuracy)", "the 3 km array",
+          "ENU positions, converted from the ITRF coordinates", "north arm, east arm and west arm", "mm array",
+          "positions (good to a few cm)", "positions (errors in mm)", "all delays in ns", "at the foot of the hill"});
+  expect(schedule, "+0 a 13.5 -20.5\n", {"in radians", "B1950", "in decimal hours", "dec ra", "fields (galactic)"},
+         {"fields in Galactic plane, coordinates J2000", "Galactic plane survey: time field ra dec", "Galactic fields",
+          "Dec 2026 run, field list, start time 14:00", "in LST order", "durations in hours", "two hours",
+          "Field list: time field ra dec", "Tonight (six hours)", "pulsars in Galactic clusters"});
+  expect(gains, "a 3 0.5 1\n", {"in dB", "per antenna: channel, phase, gain", "phase gain", "channel antenna gain"},
+         {"amplitude and phase per antenna", "gain and phase for each antenna and channel", "SNR in dB",
+          "gains per antenna: antenna channel gain phase", "gains by channel, for each antenna"});
+}
+
 TEST(Remarks, AmongTheRowsOrAfterAHeaderCountToo) {
   EXPECT_THROW(layout("# name east north up\na 0 0 0\n# name north east up\nb 20 100 0\n"), BadInput);
   EXPECT_THROW(layout("name east north up  # all in km\na 0 0 0\n"), BadInput);

@@ -70,10 +70,39 @@ TEST(Spellings, TabsKeepCellsApartUnlessTheyLineThemUp) {
         "time\tfield\tra\tdec\n+0\t\tx\t\t187.5\t-63.5\n", "time\tfield\tra\tdec\n+0 x 187.5 -63.5\t\n",
         "time\t\tfield\tra\tdec\n+0\tx 187.5\t-63.5\n", "+0\t\tx\t187.5 -63.5\n"})
     EXPECT_EQ(schedule(text), schedule("+0 x 187.5 -63.5\n")) << text;
-  for (const char* text : {"time\tfield\tra\tdec\tnotes\n+0\t3C 286\t13:31:08\t+30:30:33\n",
-                           "time field ra dec notes\n+0 3C 286 13:31:08 +30:30:33\n"})
+  for (const char* text :
+       {"time\tfield\tra\tdec\tnotes\n+0\t3C 286\t13:31:08\t+30:30:33\n", "+0\t3C 286\t\t30\n+60\tx\t1\t2\n",
+        "time field ra dec notes\n+0 3C 286 13:31:08 +30:30:33\n"})
     EXPECT_THROW(schedule(text), BadInput) << text;
   EXPECT_THROW(parse_gains("# antenna\tchannel\tgain\tphase\na\t5\t\t30\n", "f", {"a"}, 8), BadInput);
+}
+
+TEST(Spellings, ARowThatMakesSenseInTwoWaysIsRefused) {
+  for (const char* text : {"a\t5\t\t30\na\t6\t1\t30\n", "antenna channel gain phase\na\t5\t\t30\n",
+                           "# Columns: antenna channel gain phase\na\t\t2\t30\n", "a\t5\t1\t30\n\t5\t1\t30\n"}) {
+    EXPECT_THAT(
+        [&] {
+          parse_gains(text, "f", {"a", "5"}, 8);
+        },
+        testing::ThrowsMessage<BadInput>(testing::HasSubstr("empty cell")))
+        << text;
+  }
+  for (const char* text : {"a\t5\t\t30\na\t0-7\t1\n", "a\t\t5\t30\na\t\t6\t1\t30\n", "\ta\t5\t30\n",
+                           "antenna\tchannel\tgain\tphase\na 5\t30\t0\n", "antenna channel\tgain\tphase\na\t5\t30\t0\n",
+                           "antenna\tchannel\tgain\t\tphase\na\t5\t\t30\t0\n"})
+    EXPECT_EQ(parse_gains(text, "f", {"a", "5"}, 8)[0].gain, 30) << text;
+}
+
+TEST(Spellings, ASpreadsheetsHashStartsNoComment) {
+  for (const char* text : {"a,5,1,#N/A\n", "a\t5\t1\t#DIV/0!\n", "antenna;channel;gain\na;5;1\n#REF!;6;1\n"}) {
+    EXPECT_THAT([&] { parse_gains(text, "f", {"a"}, 8); },
+                testing::ThrowsMessage<BadInput>(testing::HasSubstr("mark of an error")))
+        << text;
+  }
+  for (const char* text : {"antenna,channel,gain,notes,phase\na,5,1,cable #3,30\n", "a 5 1 30 #N/A\n",
+                           "\"# Monday, after the storm\",,,\na,5,1,30\n",
+                           "antenna,channel,gain,phase,notes\na,5,1,30 # new, and loose\n"})
+    EXPECT_EQ(parse_gains(text, "f", {"a"}, 8)[0].phase_deg, 30) << text;
 }
 
 TEST(Spellings, OfGainsFollowTheirHeader) {

@@ -2,7 +2,6 @@
 """Gains that were saved with tabs have an empty cell. They must be refused, and the phase not taken for a gain of 30.
 The header is behind a #, or has an empty column before the notes. With --control it is a plain one."""
 # Bug: 1694
-# Open: always
 import sys
 
 from support.lab import START, Lab, ok, tl

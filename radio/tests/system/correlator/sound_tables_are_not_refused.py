@@ -2,7 +2,6 @@
 """Tables that were typed by hand, with both tabs and spaces, must give the graph that they give with spaces alone.
 In `comments` each has a comment that contradicts nothing. With --control they have neither tabs nor comments."""
 # Bug: 1693
-# Open: always
 # Cases: comments
 import sys
 
