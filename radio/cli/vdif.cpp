@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
 #include "cli/command.hpp"
+#include "linux/cluster/client_session.hpp"
 #include "linux/host/source_environment.hpp"
+#include "linux/os/thread.hpp"
+#include "radio/cli/flag_watch.hpp"
 #include "radio/cli/frame_flags.hpp"
 #include "radio/cli/vdif_flags.hpp"
 #include "radio/cli/vdif_input.hpp"
@@ -14,6 +17,24 @@ struct Options {
   FrameFlags frames;
 };
 
+// The frames do not wait for the cluster, and go on whatever becomes of the watch.
+void convert_as_attended_source(radio::VdifOptions stream, const Graph& graph, const SourceJob& job) {
+  FlagWatch watch(radio::Correlator::in(graph), job.feeds);
+  stream.is_spared = std::bind_front(&FlagWatch::is_spared, &watch);
+  std::jthread watcher;
+  const auto converting = std::make_shared<bool>();  // It ends before the thread is joined.
+  watcher = start_thread("flag-watch", [&watch, converting = std::weak_ptr(converting)] {
+    try {
+      ClientSession session(ClusterLocation{}.resolve());
+      const Ticker ticker(session.loop(), FlagWatch::kPeriod, [&] { watch.look(session.view()); });
+      session.run_until([&] { return converting.expired(); });
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "cannot follow the attendant: {}\n", error.what());
+    }
+  });
+  convert_standard_input(stream, STDOUT_FILENO);
+}
+
 int print_frames(const Options& options) {
   const Graph graph = options.frames.load();
   radio::VdifOptions stream = options.vdif.resolve(graph, options.frames.from, options.frames.round_bytes(graph));
@@ -25,13 +46,18 @@ int print_frames(const Options& options) {
     told_at = std::chrono::steady_clock::now();
     if (std::exchange(told, skipped_to) != skipped_to) tell_agent(fmt::format("{}{}", kSourceIsAt, told));
   };
-  if (SourceEnvironment::of_this_process() != nullptr) {
+  const SourceEnvironment* source = SourceEnvironment::of_this_process();
+  if (source != nullptr) {
     stream.on_skipped = [&](std::int64_t round) {
       skipped_to = round;
       if (std::chrono::steady_clock::now() - told_at > 100ms) tell();
     };
   }
-  convert_standard_input(stream, STDOUT_FILENO);
+  if (source != nullptr && stream.flag_silent != kNever) {
+    convert_as_attended_source(stream, graph, source->job);
+  } else {
+    convert_standard_input(stream, STDOUT_FILENO);
+  }
   tell();
   return 0;
 }
@@ -50,12 +76,19 @@ FeedFormat::Open define_feed(CLI::App& app) {
   const auto flags = std::make_shared<VdifFlags>();
   auto* chosen = app.add_flag("--vdif")->description("Standard input is VDIF, whose time stamps decide the rounds");
   for (CLI::Option* option : flags->add_to(app)) option->needs(chosen);
-  return [flags, chosen](const auto& graph, Rounds wanted, std::size_t frame_bytes) -> std::unique_ptr<Decoder> {
+  return [flags, chosen](ClientSession& session, LogId feed, Rounds wanted) -> std::unique_ptr<Decoder> {
     if (!*chosen) return nullptr;
-    radio::VdifOptions options = flags->resolve(graph(), wanted.first, frame_bytes);
+    const Graph graph = session.graph();
+    const LogLayout& log = session.view().plan().logs[feed];
+    radio::VdifOptions options = flags->resolve(graph, wanted.first, log.frame_bytes);
     // A source has no next file, and nobody to read its exit code.
     if (SourceEnvironment::of_this_process() == nullptr) options.vouches_below = wanted.end;
-    return std::make_unique<VdifPipe>(options);
+    if (options.flag_silent == kNever) return std::make_unique<VdifPipe>(options);
+    const auto watch = std::make_shared<FlagWatch>(radio::Correlator::in(graph), std::vector{log.name});
+    options.is_spared = std::bind_front(&FlagWatch::is_spared, watch);
+    auto pipe = std::make_unique<VdifPipe>(options);
+    pipe->meanwhile(session.loop(), FlagWatch::kPeriod, [watch, &session] { watch->look(session.view()); });
+    return pipe;
   };
 }
 

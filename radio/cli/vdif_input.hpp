@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cli/common/feed_format.hpp"
+#include "core/loop.hpp"
 #include "linux/os/fd.hpp"
 #include "radio/vdif/vdif_converter.hpp"
 
@@ -16,6 +17,7 @@ void convert_standard_input(const radio::VdifOptions& options, int output);
 class VdifPipe final : public Decoder {
  public:
   explicit VdifPipe(radio::VdifOptions options);
+  void meanwhile(Loop& loop, Duration period, Task task) { ticker_.emplace(loop, period, std::move(task)); }
   int fd() const override { return frames_.get(); }
   void finish() override { outcome_.get(); }
   void note_logged(Round end) override { logged_->end = end, ++logged_->answers; }
@@ -31,6 +33,7 @@ class VdifPipe final : public Decoder {
   std::shared_ptr<Logged> logged_ = std::make_shared<Logged>();
   Fd frames_;
   std::future<void> outcome_;
+  std::optional<Ticker> ticker_;
 };
 
 }  // namespace tidelock::cli

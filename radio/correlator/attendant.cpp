@@ -30,7 +30,7 @@ void Attendant::observe(Progress progress) {
                          Antenna{.acked = acked->second, .first_acked = acked->second, .first_flagged = flagged})
             .first->second;
     if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
-    antenna.may_be_inherited = is_noted(&input - correlator_.inputs.data()) && flagged > 0 &&
+    antenna.may_be_inherited = is_noted(input, note_, correlator_) && flagged > 0 &&
                                acked->second + antenna.first_flagged <= antenna.first_acked + flagged + least_run();
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
@@ -51,10 +51,10 @@ void Attendant::observe(Progress progress) {
   }
 }
 
-// Without a note, any of them may have been flagged.
-bool Attendant::is_noted(std::size_t input) const {
-  if (note_.size() != (correlator_.inputs.size() + 3) / 4) return true;
-  return (kDigits.find(note_[input / 4]) >> input % 4 & 1) != 0;
+bool Attendant::is_noted(const Input& input, std::string_view note, const Correlator& correlator) {
+  if (note.size() != (correlator.inputs.size() + 3) / 4) return true;
+  const std::size_t place = &input - correlator.inputs.data();
+  return (kDigits.find(note[place / 4]) >> place % 4 & 1) != 0;
 }
 
 std::string Attendant::note() const {

@@ -31,6 +31,9 @@ class Attendant {
   void take_note(std::string note) { note_ = std::move(note); }  // Its predecessor's.
   void advance();                                                // Call it after that, and when a writer has news.
 
+  // One of the correlator's inputs. Without a note, any of them may have been flagged.
+  static bool is_noted(const Input& input, std::string_view note, const Correlator& correlator);
+
  private:
   struct Antenna {
     Round acked = 0;
@@ -54,7 +57,6 @@ class Attendant {
     }
   };
 
-  bool is_noted(std::size_t input) const;
   Round least_run() const;
   void find_the_dead();
   bool array_is_heard() const;

@@ -76,7 +76,8 @@ void VdifConverter::tick(Duration since_last) {
   const bool is_silent = std::exchange(samples_seen_at_tick_, samples_seen_) == samples_seen_;
   const bool is_stuck = aged == next_ && (!held_.empty() || (is_silent && !unplaced_.empty()));
   stuck_ticks_ = is_stuck ? stuck_ticks_ + 1 : 0;
-  if (stood_for_ >= options_.flag_silent && stuck_ticks_ > 1) return pass_on_after([&] { give_up_gaps(); }, 0);
+  const bool is_at_risk = stuck_ticks_ > 1 && !(options_.is_spared && options_.is_spared());
+  if (is_at_risk && stood_for_ >= options_.flag_silent) return pass_on_after([&] { give_up_gaps(); }, 0);
   pass_on(std::ranges::count_if(placed_, [&](const Placed& placed) { return placed.end > aged; }));
 }
 

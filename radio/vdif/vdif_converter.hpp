@@ -33,8 +33,9 @@ struct VdifOptions {
   std::uint32_t max_gap_s = 60;
   // Unless a live stream has come to where UTC is, or this says that others have logged the feed that far.
   std::function<bool(Position)> is_logged;
-  // Others flag a feed that has stood still for so long. So the frames behind a gap wait no longer than that.
+  // Others may flag a feed that has stood still for so long. So the frames behind a gap wait no longer than that,
   Duration flag_silent = kNever;
+  std::function<bool()> is_spared;  // unless this says that nobody is about to. It is asked at each tick of the wait.
   std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
 };
 

@@ -10,6 +10,10 @@
 #include "core/round_set.hpp"
 #include "graph/graph.hpp"
 
+namespace tidelock {
+class ClientSession;
+}  // namespace tidelock
+
 namespace tidelock::cli {
 
 // Converts standard input in the background, so that the frames can be read from a descriptor like any others.
@@ -25,8 +29,7 @@ class Decoder {
 
 struct FeedFormat {
   // Gives null unless the command line asked for this format.
-  using Open = std::function<std::unique_ptr<Decoder>(const std::function<Graph()>& graph, Rounds wanted,
-                                                      std::size_t frame_bytes)>;
+  using Open = std::function<std::unique_ptr<Decoder>(ClientSession& session, LogId feed, Rounds wanted)>;
   using Define = Open (*)(CLI::App&);  // Declares the format's options.
 
   explicit FeedFormat(Define define) { all().push_back(define); }

@@ -215,7 +215,7 @@ int feed(const Options& options) {
   std::unique_ptr<Decoder> decoder;
   const Rounds wanted{options.from, session.view().plan().options.rounds};
   for (const FeedFormat::Open& open : options.formats) {
-    if (!decoder) decoder = open([&] { return session.graph(); }, wanted, frame_bytes);
+    if (!decoder) decoder = open(session, log, wanted);
   }
   Feeder client(session.view(), log, options.from, decoder.get());
   InputPump input(session.loop(), decoder ? decoder->fd() : STDIN_FILENO, client, frame_bytes);

@@ -4,7 +4,6 @@
 Two recordings lie on one disk, which stands still for 6 s. In one of them a frame has just overtaken another, which
 must still be logged. With --control the disk does not stand still."""
 # Bug: 1692
-# Open: always
 import subprocess
 import sys
 import time
