@@ -50,7 +50,13 @@ int write_filterbank(const Options& options) {
   // The span is that of the antennas' samples.
   const auto [from, to] = options.span.resolve(run.plan, run.graph);
   const Round cell = correlator.transform.cell_rounds();
-  Rounds rounds = beam.output_rounds({from.value_or(correlator.begins), to.value_or(kForever)}, cell);
+  const RunOptions& begun = run.plan.options;
+  const Round settled = radio::first_settled_round(correlator, std::max(begun.begins(), begun.late_start().cut));
+  radio::insist(
+      from.value_or(settled) >= settled,
+      fmt::format("the beam starts at round {} of the antennas, where the run began; give that as --from", settled));
+  Rounds rounds =
+      beam.output_rounds({from.value_or(std::max(correlator.begins, settled)), to.value_or(kForever)}, cell);
   if (!from) rounds.first = std::max(rounds.first, run.first_kept(beam.name));
   const Rounds kept = run.kept_from(beam.name, rounds.first);
   radio::insist(rounds.end <= kept.end,

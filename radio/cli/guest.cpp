@@ -28,7 +28,11 @@ Rounds output_rounds(const Graph& graph, Rounds sampled) {
   return radio::rounds_of_products(graph, sampled);
 }
 
-const Instrument kCorrelator(check_host, output_rounds);
+Round first_result(const Graph& graph, Rounds sampled) {
+  return graph.outputs.empty() || !radio::Correlator::is_in(graph) ? 0 : radio::first_round_of_products(graph, sampled);
+}
+
+const Instrument kCorrelator(check_host, output_rounds, first_result);
 
 }  // namespace
 }  // namespace tidelock::cli

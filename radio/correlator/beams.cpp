@@ -87,6 +87,24 @@ Rounds rounds_of_products(const Graph& graph, Rounds sampled) {
   return rounds;
 }
 
+Round first_round_of_products(const Graph& graph, Rounds sampled) {
+  if (sampled.first == 0) return 0;
+  const auto correlator = Correlator::in(graph);
+  const Round next = divide_up(sampled.first, correlator.integration_rounds);
+  Round first = correlator.first_slice(next);
+  for (const BeamOutput& beam : beams_in(graph))
+    first = std::min(first, beam.output_rounds(sampled, correlator.transform.cell_rounds()).first);
+  const bool has_integrations = next * correlator.integration_rounds < sampled.end;
+  return has_integrations ? std::max(first, correlator.first_slice(next - 1) + 1) : first;
+}
+
+Round first_settled_round(const Correlator& correlator, Round begins) {
+  if (begins == 0) return 0;
+  const Round cell = correlator.transform.cell_rounds();
+  const Round spare = cell > 1 ? 1 : 0;  // That rounds_of_products() may take.
+  return divide_up(begins + correlator.settling - spare, cell) * cell;
+}
+
 std::string doubt_about(const Beam& beam, const Correlator& correlator) {
   constexpr double kMostLoss = 0.02;
   Vector mean = {};

@@ -29,6 +29,10 @@ std::vector<BeamOutput> beams_in(const Graph& graph);  // Throws BadInput.
 // The rounds that a correlator must save for a span of the antennas' rounds: the integrations that begin in it, and all
 // of it in each beam.
 Rounds rounds_of_products(const Graph& graph, Rounds sampled);
+// Where it must begin to save instead if its stages run from round 0, so that no earlier integration comes out whole.
+Round first_round_of_products(const Graph& graph, Rounds sampled);
+// The antennas' first round for which a beam is right, if its stages were new at round `begins`.
+Round first_settled_round(const Correlator& correlator, Round begins);
 
 // A warning if phases alone cannot move the beam that far from the centre of a planned scan, or else nothing.
 std::string doubt_about(const Beam& beam, const Correlator& correlator);

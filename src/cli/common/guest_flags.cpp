@@ -12,17 +12,28 @@ constexpr std::string_view kNow = "now";
 
 bool is_time(const std::string& text) { return text != kNow && text.find_first_not_of("0123456789") != text.npos; }
 
-// A round is one of the outputs. A time is when the input was sampled, and its results may come later.
-Rounds output_rounds(const SpanOptions& span, const Graph& graph, const Plan& host, const Graph& hosts_graph,
-                     Round now) {
+Rounds rounds_given(const SpanOptions& span, const Plan& host, const Graph& hosts_graph, Round now) {
   const auto parse = [&](const std::string& text, Round otherwise) {
     return text.empty() ? otherwise : text == kNow ? now : parse_round(text, host, hosts_graph, true);
   };
   const Rounds given{parse(span.from, 0), parse(span.to, kForever)};
   if (given.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", given.first, given.end));
+  return given;
+}
+
+// A round is one of the outputs. A time is when the input was sampled, and its results may come later.
+Rounds output_rounds(const SpanOptions& span, const Graph& graph, Rounds given) {
   Rounds results = given;
   for (const Instrument* instrument : Instrument::all()) results = instrument->output_rounds(graph, results);
   return {is_time(span.from) ? results.first : given.first, is_time(span.to) ? results.end : given.end};
+}
+
+// Stages that start at round 0 need no time to settle, so they have results from before the span too.
+void leave_out_earlier_results(const Graph& graph, Rounds sampled, Guest& guest) {
+  for (const Instrument* instrument : Instrument::all())
+    guest.from = std::max(guest.from, instrument->first_result(graph, sampled));
+  guest.stage_lead = std::max(guest.stage_lead, guest.from);
+  guest.lead = std::max(guest.lead, guest.from);
 }
 
 Round logged_by_now(const Status& host, const Guest& guest) {
@@ -74,7 +85,7 @@ void GuestFlags::resolve(const ClusterLocation& cluster, const Graph& graph, con
     if (span.to == kNow) throw BadInput("--to now needs --feeds-of");
     if (is_time(span.to) && !start_time_of(graph))
       throw BadInput("the graph has no `start`, so it cannot end at a time; give --rounds");
-    if (!span.to.empty()) options.rounds = output_rounds(span, graph, {.name = name}, graph, 0).end;
+    if (!span.to.empty()) options.rounds = output_rounds(span, graph, rounds_given(span, {.name = name}, graph, 0)).end;
     return;
   }
   ClusterLocation location = cluster;
@@ -87,9 +98,11 @@ void GuestFlags::resolve(const ClusterLocation& cluster, const Graph& graph, con
   for (const Instrument* instrument : Instrument::all()) instrument->check_host(graph, hosts_graph);
 
   const Status status = session.run_status();
-  const Rounds rounds = output_rounds(span, graph, session.view().plan(), hosts_graph, logged_by_now(status, guest));
-  guest.from = rounds.first;
-  if (span.from.empty() || span.from == kNow) guest.from = where_it_began(session, name).value_or(rounds.first);
+  const Rounds given = rounds_given(span, session.view().plan(), hosts_graph, logged_by_now(status, guest));
+  const Rounds rounds = output_rounds(span, graph, given);
+  const std::optional<Round> began = where_it_began(session, name);
+  guest.from = span.from.empty() || span.from == kNow ? began.value_or(rounds.first) : rounds.first;
+  if (is_time(span.from) && guest.begins() == 0 && began != guest.from) leave_out_earlier_results(graph, given, guest);
   if (!span.to.empty()) options.rounds = rounds.end;
   if (options.rounds <= guest.from) {
     throw BadInput(fmt::format("it would begin at round {}, and end at {}; rounds are counted as in run {}", guest.from,

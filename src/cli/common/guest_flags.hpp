@@ -10,8 +10,13 @@ namespace tidelock::cli {
 struct Instrument {
   using CheckHost = void (*)(const Graph& graph, const Graph& host);    // Throws BadInput if they differ on the input.
   using OutputRounds = Rounds (*)(const Graph& graph, Rounds sampled);  // Those that have the results of that input.
+  // Where the outputs of stages that run from round 0 must begin, to have no result of earlier input.
+  using FirstResult = Round (*)(const Graph& graph, Rounds sampled);
 
-  Instrument(CheckHost check, OutputRounds rounds) : check_host(check), output_rounds(rounds) { all().push_back(this); }
+  Instrument(CheckHost check, OutputRounds rounds, FirstResult first)
+      : check_host(check), output_rounds(rounds), first_result(first) {
+    all().push_back(this);
+  }
   static std::vector<const Instrument*>& all() {
     static std::vector<const Instrument*> instruments;
     return instruments;
@@ -19,6 +24,7 @@ struct Instrument {
 
   CheckHost check_host;
   OutputRounds output_rounds;
+  FirstResult first_result;
 };
 
 // Must stay where it is from add_to() until the options are parsed.

@@ -2,7 +2,6 @@
 """A steady carrier is flagged throughout the night's beam. That of a late guest, as `beam` gives it by default, must
 not begin with a burst of it. With --control `beam` is given the guest's own --from."""
 # Bug: 1638
-# Open: always
 import sys
 
 import numpy as np

@@ -2,7 +2,6 @@
 """docs/guests.md: of one correlator --to a time and another --from it, each integration is in exactly one. Here that
 time is nearer to round 0 than the flagger needs to settle. With --control it is later."""
 # Bug: 1633
-# Open: always
 import sys
 
 from support.lab import START, Lab, design, integrations, ok
