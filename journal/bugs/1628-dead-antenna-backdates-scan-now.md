@@ -9,8 +9,12 @@
 **Fix.** If some antenna lags behind the median one, `operate` fills the control feed up to `--lead` beyond the median before it logs a `scan now` or a `cancel now`.
 The attendant still leads the slowest, so that an order with a time of its own can reach as far back as ever. The furthest antenna is no guide: one with a wrong clock would put off all orders.
 
-**Cost.** None is known. While more than half of the antennas are dead, and not given as `missing`, `now` is still where those stopped.
+That left `now` in the past while most antennas were dead, and of two it took the furthest, even if that was a recording that had been fed to its end.
+So if half of them are more than `--lead`, and half a second, behind the furthest, `operate` watches them for a second. It then takes the median of those that went on, by where they were when the order came. Flags are no progress.
+Status has a word for a silent feed, but only after 5 s, and not for a plain sender.
 
-**Test.** `radio/tests/system/attendant/scan_now_is_not_backdated_by_a_dead_antenna.py`
+**Cost.** Such an order is confirmed a second later. If no antenna is dead, and one is merely ahead, it also holds from a second later.
+
+**Test.** `radio/tests/system/attendant/scan_now_is_not_backdated_by_a_dead_antenna.py`, and `ControllerNowTest.*`.
 
 **Found by** a tester of the clients and connectors.

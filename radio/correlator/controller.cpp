@@ -56,20 +56,38 @@ Round Controller::pace() const {
 }
 
 // The control feed leads only the slowest antenna, which may have died a while ago. The median one says how far the
-// sampling has got. If none lags behind that, it is 0.
-Round Controller::present() const {
+// sampling had got `then`. If none lags behind that, it is 0. If half of them lag far behind the furthest, either they
+// are dead or that is ahead of its time. So they are watched first, and only those that go on sampling count.
+std::optional<Round> Controller::present(const Progress& then) const {
+  constexpr Duration kWatch = 1s;  // Several times what the attendant's flags come apart.
+  const auto flagged = [](const Progress& progress, const std::string& feed) {
+    return progress.flagged.contains(feed) ? progress.flagged.at(feed) : 0;
+  };
   std::vector<Round> rounds;
+  std::vector<Round> sampling;
   Round slowest = kForever;
   for (const Input& input : correlator_.inputs) {
-    const auto acked = progress_.acked.find(input.name);
-    if (acked == progress_.acked.end()) continue;
-    slowest = std::min(slowest, acked->second);
-    if (!missing_.contains(input.name)) rounds.push_back(acked->second);
+    const auto acked = then.acked.find(input.name);
+    if (acked == then.acked.end()) continue;
+    const auto& [feed, round] = *acked;
+    slowest = std::min(slowest, round);
+    if (missing_.contains(feed)) continue;
+    rounds.push_back(round);
+    const Round new_flags = std::max(flagged(progress_, feed), flagged(then, feed)) - flagged(then, feed);
+    if (progress_.acked.at(feed) > round + 2 * new_flags) sampling.push_back(round);
   }
+  if (rounds.empty()) return 0;
   std::ranges::sort(rounds);
-  if (rounds.empty() || rounds[rounds.size() / 2] == slowest) return 0;
-  const auto lead = static_cast<Round>(correlator_.lead_s / correlator_.round_seconds());
-  return std::min(rounds[rounds.size() / 2] + lead, progress_.rounds - 1);
+  std::ranges::sort(sampling);
+  const double round_s = correlator_.round_seconds();
+  const double spread_s = static_cast<double>(rounds.back() - rounds[(rounds.size() - 1) / 2]) * round_s;
+  if (spread_s > std::max(correlator_.lead_s, to_seconds(kWatch / 2))) {
+    if (progress_.now - then.now < kWatch) return {};
+    if (!sampling.empty()) rounds = sampling;
+  }
+  const Round median = rounds[rounds.size() / 2];
+  if (median == slowest) return 0;
+  return std::min(median + static_cast<Round>(correlator_.lead_s / round_s), progress_.rounds - 1);
 }
 
 // How far beyond the control feed's last known end to put an order. It costs the order time, so it is a last resort.
@@ -104,7 +122,9 @@ void Controller::send_orders() {
   for (Unconfirmed& order : unconfirmed_) {
     if (order.carrier) continue;
     if (order.completes && order.completes->is_for_now) {
-      if (!order.due) order.due = present();
+      if (!order.given) order.given = progress_;
+      if (!order.due) order.due = present(*order.given);
+      if (!order.due) return;
       push_idle(*control_, *order.due);
     }
     if (control_->room() == 0) return;

@@ -30,12 +30,13 @@ class Controller {
   struct Unconfirmed {
     ControlFrame frame;
     std::optional<Order> completes;
-    std::optional<Round> carrier;  // The control feed's round, once it has been sent.
-    std::optional<Round> due;      // What `now` came to.
+    std::optional<Round> carrier;   // The control feed's round, once it has been sent.
+    std::optional<Progress> given;  // When one for `now` had its turn,
+    std::optional<Round> due;       // and what that came to.
   };
 
   Round pace() const;
-  Round present() const;
+  std::optional<Round> present(const Progress& then) const;
   Round leap() const;
   void confirm_orders();
   void send_orders();

@@ -154,6 +154,51 @@ TEST_F(ControllerTest, AScanBeginsWithAnIntegration) {
                                  "the schedule is cancelled from round 2000"));
 }
 
+class ControllerNowTest : public ControllerTest {
+ protected:
+  // Gives an order while those feeds go on at their rate.
+  void order_while(const std::vector<std::string>& sampling, const std::vector<std::string>& flagged = {}) {
+    settle();
+    type("cancel now");
+    for (Round rounds = 100; rounds <= 3000; rounds += 100) {
+      for (const auto* feeds : {&sampling, &flagged}) {
+        for (const std::string& feed : *feeds) fill(feed, log(feed).acked + 100);
+      }
+      feeds_.deliver();
+      Progress progress = feeds_.progress();
+      progress.now = rounds * 1ms;
+      for (const std::string& feed : flagged) progress.flagged[feed] = rounds;
+      controller_.observe(progress);
+      controller_.advance();
+    }
+  }
+};
+
+TEST_F(ControllerNowTest, IsWhereTheOneLiveAntennaWas) {
+  fill("a", 400), fill("b", 4000), fill("c", 800);
+  order_while({"b"});
+  EXPECT_EQ(log("control").acked, 4001);
+}
+
+TEST_F(ControllerNowTest, IsNotWhereTheFlagsOfTheDeadHaveGot) {
+  fill("a", 2000), fill("b", 4000), fill("c", 2000);
+  order_while({"b"}, {"a", "c"});
+  EXPECT_EQ(log("control").acked, 4001);
+}
+
+TEST_F(ControllerNowTest, IsNotWhereOneWithAWrongClockIs) {
+  fill("a", 400), fill("b", 9000), fill("c", 410);
+  order_while({"a", "b", "c"});
+  EXPECT_EQ(log("control").acked, 411);
+}
+
+TEST_F(ControllerNowTest, IsNotWhereTheOtherOfTwoHasBeenFedTo) {
+  correlator_.inputs.pop_back();
+  fill("a", 400), fill("b", 9000), fill("control", 400, 0);
+  order_while({"a"});
+  EXPECT_EQ(log("control").acked, 401);
+}
+
 TEST_F(ControllerTest, MistakesAreRefused) {
   for (const char* line : {"flag a",
                            "missing",
