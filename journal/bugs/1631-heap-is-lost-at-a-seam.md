@@ -9,9 +9,10 @@ Also, if two packets changed places across a seam, the first file has the gap fl
 **Cause.** `vouch_for` does not ask `HeapAssembler` for unfinished heaps. `Sequencer::finish` flags gaps that are still within the patience. Both remain of [1209](1209-samples-are-lost-at-each-seam.md).
 
 **Fix.** A capture also "ends within a round" if it has begun a later heap, or has a gap among its last 8 packets, or within twice the worst disorder that it has shown. Nothing is flagged there, and the exit code is 1.
+`feed --vdif` has the same rule, with exit code 2, unless a damaged frame accounts for the gap.
 
-**Cost.** A night's last file needs the `--until` that the message names if it has such a gap. To allow the whole patience was tried: it failed an ordinary capture that had lost one packet in fifty. So a packet that is much later than any before it is still flagged at a seam, and the next file exits 1. `feed --vdif` still flags such a gap, and exits 1 only when the next file brings the frame.
+**Cost.** A night's last file needs the `--until` that the message names if it has such a gap. To allow the whole patience was tried: it failed an ordinary capture that had lost one packet in fifty. So a packet that is much later than any before it [is still flagged at a seam](1962-packet-far-overtaken-at-a-seam-is-flagged.md).
 
-**Test.** `radio/tests/system/captures/no_packet_is_lost_at_a_seam.py`
+**Test.** `radio/tests/system/captures/no_packet_is_lost_at_a_seam.py`, `radio/tests/system/vdif/frame_overtaken_across_two_files_is_logged.py`, and `Vdif.AGapNearTheEndIsLeftToTheNextFile`.
 
 **Found by** a tester of the clients and connectors.

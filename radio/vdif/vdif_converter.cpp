@@ -57,6 +57,7 @@ std::string VdifConverter::at_offset(const std::string& problem) const {
 // It leaves a gap, which is flagged like any other.
 void VdifConverter::note_damage(const std::string& problem) {
   if (done()) return;
+  damaged_at_ = input_at_;
   if (counts_.damaged++ == 0) first_damage_ = at_offset(problem);
   if (damaged_in_a_row_++ == 0) lasting_damage_ = at_offset(problem);
   if (damaged_in_a_row_ == kMostDamagedInARow) throw BadInput(lasting_damage_);
@@ -97,11 +98,12 @@ void VdifConverter::vouch() const {
         "the input is out of order: frames came far from their time and were left out, the first for round {}",
         *round));
   }
-  if (const Round last = next_ / options_.round_bytes; next_ % options_.round_bytes != 0) {
+  if (const Round last = next_ / options_.round_bytes;
+      next_ % options_.round_bytes != 0 || (!done() && !held_.empty())) {
     throw BadInput(
         fmt::format("the input ends within round {0}, which is not logged since the next file may have the "
                     "rest; give the files together, or, if this is the last, give it again with --until {1}",
-                    last, last + 1));
+                    last, divide_up(held_end(), options_.round_bytes)));
   }
 }
 
@@ -118,15 +120,31 @@ void VdifConverter::pass_on_after(const std::function<void()>& step, std::size_t
   pass_on(done() ? 0 : kept);
 }
 
+Position VdifConverter::held_end() const {
+  return held_.empty() ? next_ : held_.rbegin()->first + std::ssize(held_.rbegin()->second.values);
+}
+
+// That may begin with a frame that was overtaken. Most lossy recordings have a gap among their last kReorderFrames, so
+// it goes by how late this one's frames have been.
+bool VdifConverter::awaits_next_file() const {
+  const auto& [position, first] = *held_.begin();
+  const Position end = held_end();
+  const auto reach = static_cast<Position>(2 * std::max(kWitnesses, most_overtaking_) * first.values.size());
+  const bool is_damage = damaged_at_ >= next_ && damaged_at_ < end;
+  return !options_.until && divide_up(end, options_.round_bytes) < options_.vouches_below.value_or(0) &&
+         next_ > first_ && position > next_ && end - next_ <= reach && !is_damage;
+}
+
 void VdifConverter::place_the_rest() {
   framer_.finish();
   check_rate(true);
   drop_last_strays();
-  while (!held_.empty()) release_first();
+  while (!held_.empty() && !awaits_next_file()) release_first();
   if (!done() && damaged_in_a_row_ >= std::clamp<std::uint64_t>(counts_.frames, 1, kMostDamagedAtTheEnd))
     throw BadInput(lasting_damage_);
   if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
   if (next_ == first_ && !options_.until) refuse(fmt::format("the stream ends before round {}", options_.from));
+  if (!held_.empty()) return;
   const Round end = divide_up(next_, options_.round_bytes);
   const bool is_open = end < options_.vouches_below.value_or(0) && divide_up(samples_end_, options_.round_bytes) == end;
   if (options_.until || !is_open) flag_up_to(options_.until ? end_ : position_of_round(end, options_.round_bytes));
@@ -307,9 +325,10 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
     }
     return;
   }
+  auto later = std::next(held_.emplace(position, Held{std::move(values), 0, came_at}).first);
+  most_overtaking_ = std::max<std::size_t>(most_overtaking_, std::distance(later, held_.end()));
   // Left to wait until the stream came up to it, a frame with a damaged stamp would take a true one's place.
-  for (auto later = std::next(held_.emplace(position, Held{std::move(values), 0, came_at}).first);
-       later != held_.end();) {
+  while (later != held_.end()) {
     later = ++later->second.overtaken >= kReorderFrames ? drop_stray(later) : std::next(later);
   }
   // One that came too soon waits until the stream has passed it, since the true frame may be the very next.
@@ -322,6 +341,7 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
 VdifConverter::HeldFrames::iterator VdifConverter::drop_stray(HeldFrames::iterator frame) {
   ++counts_.dropped;
   const Held& held = frame->second;
+  damaged_at_ = held.came_at;
   if (!are_flags(held.values)) note_left_out(frame->first, {std::ssize(held.values), held.came_at});
   return held_.erase(frame);
 }

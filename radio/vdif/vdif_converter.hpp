@@ -114,6 +114,8 @@ class VdifConverter {
   void flag_up_to(Position position);
   void pass_on(std::size_t kept);
   void pass_on_after(const std::function<void()>& step, std::size_t kept);
+  Position held_end() const;
+  bool awaits_next_file() const;
   void place_the_rest();
   void note_if_too_late(Position end);
   void look_beyond_the_end(const VdifHeader& header);
@@ -141,8 +143,10 @@ class VdifConverter {
   };
   std::deque<Placed> placed_;  // The latest before `next_`, for which a rival may still come.
   Rivalry rivalry_;
-  RoundSet missing_;               // By bytes: the latest gaps.
-  std::optional<Round> too_late_;  // The first for which a frame came after its gap was flagged.
+  RoundSet missing_;                 // By bytes: the latest gaps.
+  std::optional<Round> too_late_;    // The first for which a frame came after its gap was flagged.
+  std::size_t most_overtaking_ = 0;  // Frames that came before an earlier one.
+  Position damaged_at_ = -kFar;      // Where the input was when it last had damage, or a stray.
   Position samples_end_ = 0;
   Position next_at_tick_ = 0;
   Duration stood_for_{};  // Since `next_` last moved.

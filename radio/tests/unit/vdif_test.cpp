@@ -214,6 +214,19 @@ TEST(Vdif, NorIfAPartComesFarFromItsTimeHoweverShortThatIs) {
   EXPECT_NO_THROW(feed({{0, 200}, {1000, 1001}, {201, 500}}));  // A damaged stamp.
 }
 
+TEST(Vdif, AGapNearTheEndIsLeftToTheNextFile) {
+  const auto feed = [](std::initializer_list<Rounds> parts, std::optional<Round> until = {}, Round end = kForever) {
+    return rounds(at_100_a_second(parts), {.sample_rate = 800, .until = until, .vouches_below = end}).size();
+  };
+  const auto is_left_open = AllOf(refusal("ends within round 198,"), refusal("--until 200"));
+  EXPECT_THAT([&] { feed({{0, 100}, {101, 198}, {199, 200}}); }, is_left_open);
+  EXPECT_EQ(feed({{0, 198}, {199, 200}}, 200), 200);
+  EXPECT_EQ(feed({{0, 198}, {199, 200}}, {}, 200), 200);
+  EXPECT_EQ(feed({{0, 180}, {181, 200}}), 200);
+  EXPECT_THAT([&] { feed({{0, 50}, {51, 70}, {50, 51}, {70, 180}, {181, 200}}); }, refusal("ends within round 180,"));
+  for (const Round damaged : {1000, 9000}) EXPECT_EQ(feed({{0, 197}, {damaged, damaged + 1}, {198, 200}}), 200);
+}
+
 TEST(Vdif, ADamagedStampNearTheEndIsLeftOutIfAnyFrameFollowsIt) {
   for (Round bad = 15; bad < 19; ++bad) {
     const Values values =
