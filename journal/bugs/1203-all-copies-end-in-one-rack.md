@@ -13,6 +13,7 @@ Status, drains, the closing of ended runs and the deletion of spare copies all a
 
 **Cost.** While only one rack has room, a segment may keep a fourth holder, and is not called redundant.
 
-**Test.** `InRacks.WholeCopiesInTheOnlyOneWithRoomAreNotEnough`, which fails without the fix.
+**Test.** `InRacks.WholeCopiesInTheOnlyOneWithRoomAreNotEnough`, which fails without the fix, and `tests/system/disks/full_racks_leave_no_input_in_one_rack.py`, which fails on 5a247431.
+The script that found it needs a feed with one whole copy outside the large rack. Since [313](313-three-machines-take-the-checkpoint-along.md) there are two, so this one takes each away in turn.
 
 **Found by** a tester of the logs.
