@@ -19,16 +19,20 @@ bool is_rewritten(const fs::path& file) {
   return table == "FIELD" || table == "HISTORY" || table == "OBSERVATION";
 }
 
-int swap_names(const fs::path& one, const fs::path& other) {
-  return renameat2(AT_FDCWD, one.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE);
+// NFS cannot do that in one step. There the set has another name for a moment, but is whole.
+void swap_names(const fs::path& set, const fs::path& other) {
+  if (renameat2(AT_FDCWD, set.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE) == 0) return;
+  const fs::path moved = set.string() + ".moved";
+  fs::rename(set, moved);
+  fs::rename(other, set);
+  fs::rename(moved, other);
 }
 
-bool can_link_and_swap(const fs::path& scratch) {
+bool can_link(const fs::path& scratch) {
   fs::remove_all(scratch);
-  for (const fs::path& folder : {scratch, scratch / "a", scratch / "b"}) fs::create_directory(folder);
+  fs::create_directory(scratch);
   std::ofstream(scratch / "file").close();
-  const bool can = link((scratch / "file").c_str(), (scratch / "a/file").c_str()) == 0 &&
-                   swap_names(scratch / "a", scratch / "b") == 0;
+  const bool can = link((scratch / "file").c_str(), (scratch / "link").c_str()) == 0;
   fs::remove_all(scratch);
   return can;
 }
@@ -37,7 +41,7 @@ bool can_link_and_swap(const fs::path& scratch) {
 
 StandIn::StandIn(const fs::path& set)
     : set_(fs::absolute(set)), aside_(set_.parent_path() / ("." + set_.filename().string() + ".writing")) {
-  if (!can_link_and_swap(aside_)) aside_ = set_;
+  if (!can_link(aside_)) aside_ = set_;
 }
 
 void StandIn::lock() {
@@ -59,7 +63,7 @@ void StandIn::take_its_place() const {
       fs::create_hard_link(entry, aside_ / file);
     }
   }
-  or_fail(swap_names(set_, aside_), "move " + set_.string());
+  swap_names(set_, aside_);
 }
 
 void StandIn::during(const std::function<void()>& write) {
@@ -75,7 +79,7 @@ void StandIn::during(const std::function<void()>& write) {
     throw;
   }
   if (is_new) return fs::rename(aside_, set_);
-  or_fail(swap_names(set_, aside_), "move " + set_.string());
+  swap_names(set_, aside_);
   fs::remove_all(aside_);
 }
 

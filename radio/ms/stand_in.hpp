@@ -14,7 +14,7 @@ namespace tidelock::radio {
 
 class StandIn {
  public:
-  // For a set that is still to be made. On a file system that cannot link files or swap names, it is written in place.
+  // For a set that is still to be made. On a file system that cannot link files, it is written in place.
   explicit StandIn(const std::filesystem::path& set);
 
   const std::filesystem::path& path_while_written() const { return aside_; }  // Which casacore must be given.
