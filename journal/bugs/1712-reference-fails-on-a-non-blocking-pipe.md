@@ -6,10 +6,10 @@
 
 **Cause.** It writes through `fwrite`, which the fix of 1389 did not reach.
 
-**Fix.** It writes as `read` does, and waits until the pipe has room.
+**Fix.** It writes as `read` does, and waits until the pipe has room. The text of every other command had the same fault, so `stdout` itself now waits too.
 
 **Cost.** One system call for each frame.
 
-**Test.** `tests/system/cli/reference_waits_for_a_non_blocking_pipe.py`.
+**Test.** `tests/system/cli/reference_waits_for_a_non_blocking_pipe.py`, and `text_waits_for_a_non_blocking_pipe.py` beside it.
 
 **Found by** a tester of the archives' fixes.

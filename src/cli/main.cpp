@@ -66,6 +66,7 @@ int dispatch(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   tidelock::never_fail_on_messages();
+  tidelock::let_output_wait();
   try {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidelock"));
     spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");

@@ -8,6 +8,8 @@
 #include <cstdio>
 #include <initializer_list>
 
+#include "linux/os/fd.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -27,6 +29,17 @@ ssize_t write_message(void* /*cookie*/, const char* text, std::size_t size) {
   return static_cast<ssize_t>(size);
 }
 
+ssize_t write_output(void* /*cookie*/, const char* text, std::size_t size) {
+  std::size_t done = 0;
+  while (done < size) {
+    const ssize_t written =
+        when_writable(STDOUT_FILENO, [&] { return write(STDOUT_FILENO, text + done, size - done); });
+    if (written < 0) break;
+    done += written;
+  }
+  return static_cast<ssize_t>(done);
+}
+
 }  // namespace
 
 void never_fail_on_messages() {
@@ -37,6 +50,12 @@ void never_fail_on_messages() {
   }
   FILE* const stream = fopencookie(nullptr, "w", {.write = write_message});
   if (stream != nullptr && setvbuf(stream, nullptr, _IONBF, 0) == 0) stderr = stream;
+}
+
+void let_output_wait() {
+  FILE* const stream = fopencookie(nullptr, "w", {.write = write_output});
+  if (stream != nullptr && setvbuf(stream, nullptr, isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF, 0) == 0)
+    stdout = stream;
 }
 
 }  // namespace tidelock
