@@ -6,11 +6,11 @@
 
 **Cause.** `claims_of` judges whether each recording fits by the free bytes alone, without the claims of earlier ones. `RoomAccount::left_for_others` then lets any that fits leave nothing.
 
-**Fix.** Runs are steered in the order in which their schedules began. A recording's feeds leave free what the earlier ones need in order to end, or to free a file.
+**Fix.** Runs are steered in the order in which their schedules began. A recording's feeds leave free what the earlier ones need in order to end, or to free a file. So do its outputs, less the input that computing them will free.
 
 **Not chosen.** To count the later one as not fitting would also have stopped its outputs and checkpoints, and so kept it from freeing its own input.
 
-**Cost.** The later recording stops sooner. Its room for checkpoints, and the output of input that it has already, are still taken without asking.
+**Cost.** The later recording stops sooner. Its room for checkpoints is still taken without asking.
 
 **Test.** `tests/system/disks/later_recording_leaves_the_first_its_room.py`, and `SmallDisks.ALaterRecordingLeavesTheFirstItsRoom`.
 

@@ -156,9 +156,14 @@ double RoomAccount::left_for_others(MachineId id) const {
 }
 
 // They stop short of the run's own checkpoint, without which nothing could be trimmed.
-double RoomAccount::left_by_outputs(MachineId id) const {
+double RoomAccount::left_by_logs(MachineId id) const {
   const double bytes = left_for_others(id);
   return bytes > 0 && plan_.options.guest ? bytes + std::max(kFileBytes / 2, checkpoint_bytes_) : bytes;
+}
+
+// They may borrow from earlier recordings as much as computing them will free of the input.
+double RoomAccount::left_by_outputs(MachineId id) const {
+  return std::max(left_by_logs(id), earlier_[id].vital_bytes - (all_[id].spare_bytes - others_[id].spare_bytes));
 }
 
 // A run can do without its records, so they take no room that its own logs would soon miss.
@@ -166,7 +171,7 @@ std::vector<RoomToLeave> RoomAccount::left_by_the_rest() const {
   const auto whole = [](double bytes) { return static_cast<std::uint64_t>(std::clamp<double>(bytes, 0, kForever)); };
   std::vector<RoomToLeave> rooms;
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    const double by_logs = left_by_outputs(id);
+    const double by_logs = left_by_logs(id);
     rooms.push_back({.by_repairs = whole(all_[id].wanted_bytes),
                      .by_last_copies = whole(std::min(all_[id].needed_bytes, all_[id].vital_bytes + kMarginBytes)),
                      .by_checkpoints = whole(left_for_others(id)),

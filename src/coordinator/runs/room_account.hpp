@@ -40,7 +40,7 @@ class RoomAccount {
 
   const RoomClaim& of_others(MachineId id) const { return others_[id]; }
   // What the run's logs must leave free there, and what its other writers must.
-  double left_by_feeds(MachineId id) const { return std::max(left_by_outputs(id), earlier_[id].vital_bytes); }
+  double left_by_feeds(MachineId id) const { return std::max(left_by_logs(id), earlier_[id].vital_bytes); }
   double left_by_outputs(MachineId id) const;
   std::vector<RoomToLeave> left_by_the_rest() const;
   // Every open run may be given the same room, and the figure is a moment old. So each takes one of so many shares.
@@ -54,6 +54,7 @@ class RoomAccount {
 
  private:
   double left_for_others(MachineId id) const;
+  double left_by_logs(MachineId id) const;
   double room_on_each_of(std::size_t machines) const;
 
   const Plan& plan_;

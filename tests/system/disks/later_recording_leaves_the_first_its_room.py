@@ -6,16 +6,18 @@ long as it takes anything. Then `sky` is fed 400 MiB.
 
 Right: all of that is acknowledged. Seen: `scan` takes the room that `sky` had claimed, and `sky` stands for good short
 of its retention, so it never trims. With --control `scan` has no last round, and is fed the same: then it gives way.
+In the case `output` it is the output of `scan` that has those 450 MiB.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1600
+# Cases: output
 import os
 import shutil
 import subprocess
 import sys
 import time
 
-from support.lab import GRAPH, F, Lab, T, need, said, status, until
+from support.lab import GRAPH, F, Lab, T, feed, need, said, status, until
 
 FRAME = 32768
 IN_A_MIB = (1 << 20) // FRAME
@@ -53,8 +55,14 @@ with Lab() as lab:
         lab.graph.write_text(GRAPH.replace(f"frame = {F}", f"frame = {FRAME}") + "frame = 16\n")
         submit("sky", "--rate", 300, "--retain", 300 * IN_A_MIB)
         need(takes("sky", 1, 30), "sky takes nothing")
+        if "output" in sys.argv:
+            lab.graph.write_text(GRAPH + f"frame = {FRAME}\n")
         submit("scan", "--rate", 3000, *([] if "--control" in sys.argv else ["--rounds", 450 * IN_A_MIB]))
-        takes("scan", 450, 5)
+        if "output" in sys.argv:
+            feed(lab, bytes(F * (450 * IN_A_MIB - 100)), 0, "--run", "scan")
+            until(lambda: shutil.disk_usage(disks[0]).free < 250 << 20, 10)
+        else:
+            takes("scan", 450, 5)
         sys.exit(int(not takes("sky", 400, 20)))
     finally:
         for name in list(lab.procs):
