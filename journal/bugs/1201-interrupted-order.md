@@ -16,7 +16,8 @@ Failing every order that any later one has passed would fail commands that merel
 
 **Cost.** One more round trip for each order, and the last 4,096 orders in the coordinator's memory. A command that is overtaken while it runs exits 1.
 The cluster's record has a new field, of up to 5 KB, and an order that changes nothing now takes a write to etcd. One that is held across a change of coordinator and 64 other orders counts as overtaken.
-An order that changed no plan may be on no disk, and so is forgotten if etcd is lost.
+The disks get that record only with a plan, so a `pin` that was given again was at first forgotten with etcd. Such an order now changes its run's plan, and waits for the disks.
+A `drain` or its undoing that finds nothing to do has no plan to change, and is still forgotten then. No round depends on that.
 
 **Tests.** `tests/sim/runs/late_orders_test.cpp`, and the cases `interrupted` of `tests/system/failover/late_copy_of_an_order_spares_the_next.py`.
 

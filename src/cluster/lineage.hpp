@@ -13,7 +13,8 @@ namespace tidelock {
 struct Rival {
   Versions seen;  // A guest that was submitted under one of these may have read that input.
   bool is_being_compared = true;
-  TL_FIELDS(seen, is_being_compared)
+  Round parted_at = 0;  // Before this round, every feed is the same in both.
+  TL_FIELDS(seen, is_being_compared, parted_at)
   bool operator==(const Rival&) const = default;
 };
 

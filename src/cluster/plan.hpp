@@ -162,13 +162,14 @@ struct Plan : Directory {
   std::map<LogId, std::set<MachineId>> former_sources;  // Kept running, since they may have what the head lacks.
   std::uint64_t stopped_at = 0;                         // The number of the last such order, even if it had ended.
   std::uint64_t under_way_since = 0;                    // The number of the submission that began or resumed it.
+  std::uint64_t idle_orders = 0;                        // How many have found nothing to do.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
             source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest,
-            former_sources, stopped_at, under_way_since)
+            former_sources, stopped_at, under_way_since, idle_orders)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

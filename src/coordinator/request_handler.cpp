@@ -136,7 +136,13 @@ Outcome RequestHandler::try_in_turn(const ClusterMap& map, Proposal& next) {
   if (outcome.kind == Result::pending && !has_been_carried_out(map)) book.note_proposed(request_, now);
   if (outcome.kind == Result::refused || outcome.kind == Result::failed || map.phase != Phase::normal) return outcome;
   if (outcome.kind == Result::pending && static_cast<const ClusterMap&>(next) == map) return outcome;
-  return book.record(request_, map, next) ? outcome : Outcome{};
+  if (book.record(request_, map, next)) return outcome;
+  // The disks get the cluster's record only with a plan that has changed, and a recovery must find this order there.
+  if (Plan* plan = next.find(request_.run); plan != nullptr && plan->state != RunState::deleted && carried_out_) {
+    ++plan->idle_orders;
+    carried_out_.reset();
+  }
+  return {};
 }
 
 // Commands that name no run go on meaning the one that the operator submitted last, also when that is chosen anew.

@@ -207,6 +207,19 @@ TEST_F(OrdersThatOutliveTheirCoordinator, UndoNoneThatEtcdHasLost) {
   EXPECT_EQ(cluster.plan().options.retain, kForever);
 }
 
+TEST_F(OrdersThatOutliveTheirCoordinator, UndoNoneThatFoundNothingToDoAndThatEtcdHasLost) {
+  give(pin(Verb::pin));
+  hold(pin(Verb::unpin));
+  world.run_for(3s);
+  give(pin(Verb::pin));
+  cut_all_power();
+  lose_etcd();
+  start_all();
+  recover(4);
+  expect_overtaken();
+  EXPECT_TRUE(status().pins.contains("burst"));
+}
+
 TEST_F(OrdersThatOutliveTheirCoordinator, AreCarriedOutIfTheyUndoOnlyEarlierOnes) {
   give(pin(Verb::pin));
   hold(pin(Verb::unpin));
