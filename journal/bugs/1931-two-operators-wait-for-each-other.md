@@ -1,0 +1,11 @@
+# 1931: Two `operate` commands, each with a missing antenna, wait for each other
+
+**Open.** Two antennas of five die, and each is given as `missing` to an `operate` of its own, as from a script. Both orders are confirmed. Neither antenna gets any flags, and the graph stands for good. It has no `--flag-silent`.
+
+**Promise.** `missing` logs flagged frames for as long as `operate` runs (docs/correlator.md).
+
+**Cause.** `Controller::pace` is the slowest antenna that is not missing in this process. That is the other's.
+
+**Test.** `radio/tests/system/attendant/two_operators_stand_in_for_two_antennas.py`
+
+**Found by** a tester of the clients and connectors.
