@@ -139,6 +139,7 @@ void run_generation(Node& node, MappedRegion& region) {
 bool is_shortage(const std::exception& error) {
   if (typeid(error) == typeid(std::bad_alloc)) return true;
   const auto is_cause = [&](int code) { return std::string_view(error.what()).ends_with(std::strerror(code)); };
+  if (typeid(error) == typeid(std::system_error)) return is_cause(EAGAIN);  // A thread could not be started.
   return typeid(error) == typeid(Failure) && std::ranges::any_of(std::array{ENOMEM, ENOSPC, EMFILE, ENFILE}, is_cause);
 }
 

@@ -6,7 +6,6 @@ A sound stage has 32 threads. Its machine, one of four, is left room for 16 more
 Right: the node goes to another machine. Seen: the run fails at once, since the node "crashed 3 times".
 With --control the machine has room for no process at all, which is the worse shortage."""
 # Bug: 1900
-# Open: always
 import os
 import random
 import subprocess
