@@ -1,6 +1,7 @@
 #include "linux/host/frozen_copy.hpp"
 
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -19,7 +20,9 @@ struct Copy {
   Round cut = 0;
   ControlBlock* control = nullptr;
 };
-std::vector<Copy> copies;  // Resized only while there is one thread, and SIGCHLD is blocked.
+// A child that ends with any other signal than SIGCHLD is hidden from the stage's own calls of wait().
+constexpr int kCopyEnded = SIGSTKFLT;  // Linux has no use for it.
+std::vector<Copy> copies;              // Resized only while there is one thread, and both signals are blocked.
 
 bool has(const std::string& text, const char* part) { return text.find(part) != std::string::npos; }
 bool is_runtimes(const std::string& name) { return has(name, "/memfd:tidelock-"); }
@@ -63,7 +66,7 @@ void reap_copies(int /*signal*/) {
   const int error = errno;
   for (Copy& copy : copies) {
     int status = 0;
-    if (copy.pid == 0 || waitpid(copy.pid, &status, WNOHANG | WUNTRACED) == 0) continue;
+    if (copy.pid == 0 || waitpid(copy.pid, &status, WNOHANG | WUNTRACED | __WALL) == 0) continue;
     if (WIFSTOPPED(status)) {
       kill(copy.pid, SIGCONT);
     } else if (status == 0) {
@@ -78,29 +81,31 @@ void reap_copies(int /*signal*/) {
 }
 
 // The stage neither handles the signal, nor ignores it, nor blocks it to wait for it.
-bool has_no_use_for_sigchld() {
+bool has_no_use_for(int signal) {
   struct sigaction action {};
   sigset_t blocked;
-  sigaction(SIGCHLD, nullptr, &action);
+  sigaction(signal, nullptr, &action);
   sigprocmask(SIG_BLOCK, nullptr, &blocked);
   return (action.sa_handler == SIG_DFL || action.sa_handler == reap_copies) && (action.sa_flags & SA_NOCLDWAIT) == 0 &&
-         sigismember(&blocked, SIGCHLD) == 0;
+         sigismember(&blocked, signal) == 0;
 }
 
 }  // namespace
 
 bool can_freeze_stage() {
-  return has_no_use_for_sigchld() && has_one_thread() && has_no_descriptors() && has_only_private_memory();
+  return has_no_use_for(SIGCHLD) && has_no_use_for(kCopyEnded) && has_one_thread() && has_no_descriptors() &&
+         has_only_private_memory();
 }
 
 Side make_frozen_copy(ControlBlock& control, Round cut) {
   sigset_t blocked;
   sigset_t before;
   sigemptyset(&blocked);
-  sigaddset(&blocked, SIGCHLD);
+  for (const int signal : {SIGCHLD, kCopyEnded}) sigaddset(&blocked, signal);
   sigprocmask(SIG_BLOCK, &blocked, &before);
-  std::signal(SIGCHLD, reap_copies);
-  const pid_t pid = fork();
+  for (const int signal : {SIGCHLD, kCopyEnded})
+    std::signal(signal, reap_copies);  // The first says that one has stopped.
+  const auto pid = static_cast<pid_t>(syscall(SYS_clone, long{kCopyEnded}, nullptr, nullptr, nullptr, nullptr));
   std::erase_if(copies, [&](const Copy& copy) { return pid == 0 || copy.pid == 0; });
   if (pid > 0) copies.push_back({pid, cut, &control});
   if (pid == 0) prctl(PR_SET_PDEATHSIG, SIGKILL);

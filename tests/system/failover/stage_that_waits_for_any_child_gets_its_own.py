@@ -7,7 +7,6 @@ Right: the cluster saves what `reference` prints. Seen: wait() gives it the copy
 first checkpoint on other bytes are saved, and the run is done with a clean status. With --control the state is 1 MiB.
 """
 # Bug: 1901
-# Open: always
 import subprocess
 import sys
 
