@@ -203,7 +203,10 @@ class Feed:
             frames = b"".join(frames)  # NumPy would pad them to the longest.
         if isinstance(frames, (bytes, bytearray, memoryview)):
             frames = np.frombuffer(frames, np.uint8)
-        frames = np.ascontiguousarray(frames)
+        given, frames = frames, np.ascontiguousarray(frames)
+        if not is_buffer and frames.dtype.kind in "SU" and not all(
+                isinstance(piece, bytes) and len(piece) == frames.itemsize for piece in np.array(given, object).flat):
+            raise BadInput("the frames have text, or pieces of unequal lengths; join each frame into one `bytes`")
         # Rows of the wrong type would still be whole frames, only twice as many.
         if frames.ndim > 1 and len(frames) and frames[0].nbytes != self._feeder.frame_bytes:
             raise BadInput(f"a row of {frames.shape[1:]} {frames.dtype} has {frames[0].nbytes} bytes, "

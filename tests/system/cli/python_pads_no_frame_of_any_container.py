@@ -3,7 +3,6 @@
 class that has only a length and items. Python's `feed` must refuse them, and not log zeros for the rest.
 With --control they are whole."""
 # Bug: 1929
-# Open: always
 # Cases: sequence
 import sys
 from pathlib import Path
