@@ -188,11 +188,11 @@ class Planner {
  private:
   // By node. The outputs of a run that has failed are ahead of the round in which its stage did. So the same graph goes
   // only as far as it is known to have got, or as it must for the outputs to get to `end`. So do its own re-runs.
-  // A run may also be done before such crashes have failed it.
+  // A run may also be done, or stopped, before such crashes have failed it.
   std::vector<Round> safe_ends(const std::vector<Round>& cuts, Round end) const {
     const RunOptions& run = source_.options;
     std::vector<Round> reached = run.rerun ? run.rerun->ends : run.replay ? run.replay->ends : std::vector<Round>{};
-    if (has_failed(source_.state) || source_.state == RunState::done) reached.assign(graph_.nodes.size(), 0);
+    if (source_.state >= RunState::done) reached.assign(graph_.nodes.size(), 0);
     if (!fits_ || graph_.outputs.empty() || reached.size() != graph_.nodes.size()) {
       reached.assign(graph_.nodes.size(), kForever);
       return reached;

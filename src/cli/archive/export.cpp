@@ -9,6 +9,8 @@
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cluster/versions.hpp"
+#include "coordinator/runs/borrowed_input.hpp"
+#include "coordinator/runs/guests.hpp"
 #include "linux/archive/export_notes.hpp"
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
@@ -124,9 +126,9 @@ class Export {
   }
 
   // This command's own view keeps to the history that it first saw, but a worker reads whichever it finds.
-  Plan present_plan() const {
+  Plan present_plan(const std::string& name, RunId run) const {
     ClusterAccess access = access_.read_only();
-    access.run = {observation_->plan().name, plan().run};
+    access.run = {name, run};
     for (;;) {
       if (options_.cluster.is_stopped()) return stored_plan(access.dir, access.run);
       try {
@@ -139,7 +141,15 @@ class Export {
     }
   }
 
+  void check_host(const Plan& guest) const {
+    const Plan host = present_plan(guest.options.guest->host_name, guest.options.guest->host);
+    if (const std::string reason = why_host_is_lost(guest, host); !reason.empty()) throw BadInput(reason);
+    if (has_rival(guest, host, true))
+      throw Failure(fmt::format("run {} is being compared with another version of it; try again later", host.name));
+  }
+
   void check_history(const Plan& now) const {
+    if (now.options.guest) check_host(now);
     const std::vector<Round> ends = common_input(plan().history, now);
     for (LogId feed = 0; feed < ends.size(); ++feed) {
       if (ends[feed] >= plan().logs.at(feed).rounds().end) continue;
@@ -227,7 +237,7 @@ class Export {
     const std::size_t kept = read_back();
     write_pieces([&](std::size_t piece) { return !sound_.contains(piece); });
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
-    check_history(present_plan());
+    check_history(present_plan(observation_->plan().name, plan().run));
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
     const Graph& graph = observation_->graph();
     archive.vouch_for(code_to_vouch_for(graph, options_.trust_code));
@@ -312,7 +322,7 @@ class Export {
     std::vector<Round> ends;
     for (NodeId node = 0; node < graph.nodes.size() && !run.failed(); ++node)
       ends.push_back(run.options.replay ? run.options.replay->end_of(node) : kForever);
-    if (run.state == RunState::done) {  // Perhaps before such crashes had failed it.
+    if (run.ended() && !run.failed()) {  // Perhaps before such crashes had failed it.
       ends = recorded_ends(written, graph, plan().start(), plan().end);
       for (NodeId node = 0; node < std::min(ends.size(), run.furthest.size()); ++node)
         ends[node] = std::max(ends[node], std::min(run.furthest[node], plan().end));

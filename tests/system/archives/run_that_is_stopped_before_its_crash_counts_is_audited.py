@@ -5,7 +5,6 @@ A stage crashes in round 1,500, which no saved output needs. It takes four secon
 core. The operator sees the run stand, and stops it before the third crash could fail it.
 With --control the stage does not crash."""
 # Bug: 1928
-# Open: always
 import os
 import subprocess
 import sys

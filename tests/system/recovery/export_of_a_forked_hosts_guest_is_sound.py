@@ -8,7 +8,6 @@ export what must last. He exports the guest.
 Right: the archive has the input that the guest read, or the export is refused. Seen: it exits 0, with the guest's
 output and the other version's input, and the audit says `different`. With --control both histories are fed the same."""
 # Bug: 1940
-# Open: always
 import os
 import shutil
 import sys
