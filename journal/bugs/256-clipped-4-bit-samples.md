@@ -9,6 +9,6 @@ MeerKAT's two outermost codes are flagged under every shift.
 
 **Test.** `radio/tests/system/correlator/clipped_4_bit_digitiser_loses_weight.py`, and `Spead.WhatTheDigitiserClippedIsFlaggedUnderEveryShift`.
 
-**Cost.** Such a recording gives other frames than it did. Clipping below the threshold, which costs up to about 5% of the flux, is not seen.
+**Cost.** Such a recording gives other frames than it did. Clipping below the threshold is [made up for](1386-small-errors-of-the-science.md).
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -48,6 +48,36 @@ double clipped_share(std::span<const Sample> samples) {
          static_cast<double>(2 * std::max<std::size_t>(samples.size() - flagged, 1));
 }
 
+// Samples of 4 bits are logged in steps of 6, from -45 to 45 or from -48 to 42. Of noise that has those outermost
+// values up to once in 11, 0.6 to 0.8 lay beyond their step. Any other samples give 0, and nearly always at a glance.
+double clipped_share_of_4_bits(std::span<const Sample> samples) {
+  constexpr double kBeyond = 0.73;
+  constexpr std::size_t kBlock = 128;
+  const auto first = std::ranges::find_if(samples, [](Sample each) { return each != kFlagged; });
+  if (first == samples.end() || first->re % 3 != 0 || (first->re - first->im) % 6 != 0) return 0;
+  const std::int16_t lowest = first->re % 2 == 0 ? -48 : -45;
+  std::size_t outermost = 0;
+  std::size_t flagged = 0;
+  for (std::size_t at = 0; at < samples.size(); at += kBlock) {
+    const auto block = samples.subspan(at, std::min(kBlock, samples.size() - at));
+    std::uint16_t ends = 0, flags = 0, codes = 0;
+    // Only the real parts, since a lower sideband has had the others negated.
+    for (const Sample& sample : block) {
+      const auto both = std::bit_cast<std::uint16_t>(sample);
+      const std::uint16_t height = (both - lowest) & 0xFF;
+      const std::uint16_t code = static_cast<std::uint16_t>(height * 43) >> 8;  // A sixth.
+      codes += (height <= 90) & (static_cast<std::uint16_t>(6 * code) == height);
+      ends += (height == 0) | (height == 90);
+      flags += both == std::bit_cast<std::uint16_t>(kFlagged);
+    }
+    if (codes + flags != std::ssize(block)) return 0;
+    outermost += ends;
+    flagged += flags;
+  }
+  const double share = static_cast<double>(outermost) / static_cast<double>(samples.size() - flagged);
+  return share <= 0.25 ? kBeyond * share : 0;  // More is a pattern, which no decoder would have passed.
+}
+
 }  // namespace
 
 // The shift turns the phase under the window, and the window's square weighs each moment.
@@ -111,8 +141,9 @@ void Polyphase::channelise(std::span<const Sample> samples, std::size_t first, s
                            std::span<const std::byte* const> upcoming) {
   const bool is_doubtful = kernels_.reaches_limits(samples);  // First, since it brings them into the cache in order.
   const double clipped = is_doubtful ? clipped_share(samples) : 0;
-  if (restores_clipped_ && clipped > 0 && clipped <= kMostClipped) {
-    const auto by = static_cast<float>(1 / (1 - clipped));
+  const double lost = !restores_clipped_ || clipped > kMostClipped ? 0 : clipped + clipped_share_of_4_bits(samples);
+  if (lost > 0) {
+    const auto by = static_cast<float>(1 / (1 - lost));
     raised_gains_.resize(gains.size());
     std::ranges::transform(gains, raised_gains_.begin(), [&](Complex gain) {
       return Complex{gain.re * by, gain.im * by};

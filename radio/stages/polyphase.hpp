@@ -27,7 +27,8 @@ class Polyphase {
   void shift_window(double samples);
 
   // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
-  // If it clipped fewer values than that takes, `restores_clipped` makes up for the flux that those cost.
+  // If it clipped fewer values than that takes, `restores_clipped` makes up for the flux that those cost,
+  // with 8 bits or with 4.
   // It makes a cell for each channel from `first` on. After the samples there are kLineParts more that can be read.
   void channelise(std::span<const Sample> samples, std::size_t first, std::span<const Complex> gains,
                   const FringeTurns* fringe, std::span<Cell> cells, std::span<const std::byte* const> upcoming = {});
