@@ -43,7 +43,9 @@ void long_transform(benchmark::State& state) {
 
 void kurtosis(benchmark::State& state) {
   Rig rig(filter_bank_type(),
-          {antenna_params({{"lag", 0}, {"kurtosis", 10.0}, {"line_blocks", 64}}), {kFrameBytes}, {kFrameBytes}});
+          {antenna_params({{"lag", 0}, {"kurtosis", 10.0}, {"line_blocks", 64}, {"line_stride", 11}}),
+           {kFrameBytes},
+           {kFrameBytes}});
   time_rounds(state, rig, 1);
 }
 

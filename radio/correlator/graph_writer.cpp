@@ -93,6 +93,9 @@ class Writer {
 
   std::size_t max_delay() const { return design_.geometric_delay() + design_.spare_delay; }
 
+  std::size_t line_stride() const {
+    return SlowLineFinder::stride_for(design_.observation.bandwidth_hz / static_cast<double>(transform_.channels));
+  }
   std::size_t line_blocks() const {
     return LineFinder::blocks_for(design_.observation.bandwidth_hz / static_cast<double>(transform_.channels));
   }
@@ -121,8 +124,8 @@ class Writer {
     if (design_.begins != 0) text += fmt::format("begins = {}\n", design_.begins);
     if (design_.gain_channels != 0) text += fmt::format("gain_channels = {}\n", design_.gain_channels);
     if (design_.kurtosis_sigmas != 0)
-      text += fmt::format("kurtosis = {}\nline_blocks = {}\nshort_windows = true\n", design_.kurtosis_sigmas,
-                          line_blocks());
+      text += fmt::format("kurtosis = {}\nline_blocks = {}\nline_stride = {}\nshort_windows = true\n",
+                          design_.kurtosis_sigmas, line_blocks(), line_stride());
     return design_.beams.empty() ? text : text + beams_head();
   }
 
@@ -300,7 +303,8 @@ class Writer {
   }
 
   Round settling() const {
-    const std::size_t cells = design_.kurtosis_sigmas != 0 ? KurtosisFlagger::cells_remembered(line_blocks()) : 1;
+    const std::size_t cells =
+        design_.kurtosis_sigmas != 0 ? KurtosisFlagger::cells_remembered(line_blocks(), line_stride()) : 1;
     return cells * transform_.cell_rounds() + divide_up(2 * max_delay() * sizeof(Sample), frame_bytes());
   }
   Round expires() const { return std::llround(design_.observation.lasts_seconds() / design_.round_seconds()); }

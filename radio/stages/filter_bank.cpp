@@ -10,7 +10,8 @@
 //           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
 //           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
 //           than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `line_blocks`: see
-//           line_finder.hpp; `short_windows`: see kurtosis.hpp; `restore_clipped`: see polyphase.hpp
+//           line_finder.hpp; `line_stride`: see slow_line_finder.hpp; `short_windows`: see kurtosis.hpp;
+//           `restore_clipped`: see polyphase.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -49,6 +50,7 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
 }
 
 std::size_t line_blocks(const Setup& setup) { return value_or<std::int64_t>(setup, "line_blocks", 0); }
+std::size_t line_stride(const Setup& setup) { return value_or<std::int64_t>(setup, "line_stride", 0); }
 
 // They then cannot share a table with the graph's own gains.
 bool has_foreign_orders(const Setup& setup) { return order_grid(setup).channels != gain_channels(setup); }
@@ -118,7 +120,8 @@ class FilterBank : public Stage {
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
     if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0)
-      flagger_.emplace(zoom_.count, sigmas, line_blocks(setup), value_or(setup, "short_windows", false));
+      flagger_.emplace(zoom_.count, sigmas, line_blocks(setup), line_stride(setup),
+                       value_or(setup, "short_windows", false));
     Calibration own(0, gain_channels(setup));
     for (const Correction& correction : initial_corrections(setup))
       (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
@@ -380,7 +383,9 @@ Cost cost(const Setup& setup) {
   const bool flags = value_or(setup, "kurtosis", 0.0) > 0;
   const std::size_t channel_bytes =
       (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) +
-      (flags ? 16 * KurtosisFlagger::kWindowCells + LineFinder::channel_bytes(line_blocks(setup)) : 0);
+      (flags ? 16 * KurtosisFlagger::kWindowCells + LineFinder::channel_bytes(line_blocks(setup)) +
+                   SlowLineFinder::channel_bytes(line_stride(setup))
+             : 0);
   return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? line_blocks(setup) > 0 ? 1.4 : 0.4 : 0)) *
                       static_cast<double>(setup.input_bytes[0]),
           .state_bytes = ring_samples(setup) * sizeof(Sample) + zoom_of(setup).count * channel_bytes};
@@ -407,6 +412,9 @@ StageType filter_bank_type() {
       // and a bright pulse. Turn it on at a site with interference. See journal/observatory/spectral-kurtosis.md.
       {"kurtosis", Kind::real, 0.0},
       {"line_blocks", Kind::integer, 0, 0, LineFinder::kMostBlocks},
+      // Keeps lines of 200 Hz to 1 kHz. It is off so that a graph file keeps its bits, and `correlator` always turns it
+      // on. See journal/bugs/1392-line-under-a-kilohertz-is-flagged.md.
+      {"line_stride", Kind::integer, 0, 0, 1 << 20},
       // These two gain a carrier's first cells, and up to 3% of the flux. They are off so that a graph file keeps its
       // bits, and `correlator` always turns them on. See journal/bugs/1386-small-errors-of-the-science.md.
       {"short_windows", Kind::boolean, false},

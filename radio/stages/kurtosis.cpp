@@ -30,12 +30,13 @@ double kurtosis_below(double spectra, double sigmas) {
 
 }  // namespace
 
-KurtosisFlagger::KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, bool short_windows)
+KurtosisFlagger::KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, std::size_t line_stride,
+                                 bool short_windows)
     : short_windows_(short_windows),
       limits_(kWindowCells * kSpectraPerRound + 1, {0, 1}),
       window_(kWindowCells * channels),
       totals_(channels) {
-  if (line_blocks > 0) lines_.emplace(channels, line_blocks);
+  if (line_blocks > 0) lines_.emplace(channels, line_blocks, line_stride);
   for (std::size_t count = kLeastSpectra; count < limits_.size(); ++count) {
     const auto m = static_cast<double>(count);
     const auto ratio = [&](double kurtosis) { return (kurtosis * (m - 1) / (m + 1) + 1) / m; };

@@ -16,9 +16,12 @@ class KurtosisFlagger {
   // Noise is flagged about as often as a normal variable is `sigmas` from its mean. With `line_blocks` for a
   // LineFinder, a channel that has a line is flagged only for a strong burst. A window that a carrier half fills looks
   // like noise, so with `short_windows` it also looks for one in the last quarter and the last half.
-  KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, bool short_windows);
-  static std::size_t cells_remembered(std::size_t line_blocks) {
-    return kWindowCells + line_blocks * LineFinder::kBlockCells;
+  KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, std::size_t line_stride,
+                  bool short_windows);
+  static std::size_t cells_remembered(std::size_t line_blocks, std::size_t line_stride) {
+    const std::size_t slow =
+        line_stride == 0 ? 0 : LineFinder::kBlockCells + SlowLineFinder::cells_remembered(line_stride);
+    return kWindowCells + std::max(line_blocks * LineFinder::kBlockCells, slow);
   }
 
   void flag(std::uint64_t cell, std::span<Cell> channels);  // Call it for every cell, in order.

@@ -76,7 +76,17 @@ bool LineFinder::is_line(std::span<const Block> blocks) {
   return second > 1.25 * first * first && second < 4 * first * first && third * first > 1.17 * second * second;
 }
 
+SlowLineFinder::Glimpse LineFinder::glimpse_of(std::uint64_t cell, std::size_t channel, Sample value) const {
+  const Block& last = history_[channel * blocks_ + (cell / kBlockCells + blocks_ - 1) % blocks_];
+  const float narrow = std::min<float>(last.narrow / std::max(last.count, 1.0F), UINT16_MAX);
+  return {value.re == kFlagged.re ? Sample{} : value, static_cast<std::uint16_t>(narrow)};
+}
+
 void LineFinder::add(std::uint64_t cell, std::span<const Cell> channels) {
+  if (slow_ && slow_->wants(cell)) {
+    for (std::size_t channel = 0; channel < sums_.size(); ++channel)
+      slow_->add(cell, channel, glimpse_of(cell, channel, channels[channel][0]));
+  }
   for (std::size_t channel = 0; channel < sums_.size(); ++channel) {
     add_cell(channels[channel], sums_[channel]);
     if ((cell + 1) % kBlockCells != 0) continue;

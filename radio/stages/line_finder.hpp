@@ -5,7 +5,7 @@
 
 #include <tidelock/stage.hpp>
 
-#include "radio/stages/frames.hpp"
+#include "radio/stages/slow_line_finder.hpp"
 
 namespace tidelock::radio {
 
@@ -20,12 +20,20 @@ class LineFinder {
     return blocks == 0 ? 0 : blocks * sizeof(Block) + sizeof(Sums);
   }
 
-  LineFinder(std::size_t channels, std::size_t blocks)
-      : blocks_(blocks), history_(channels * blocks), sums_(channels) {}
+  // With a `stride`, it has a SlowLineFinder too.
+  LineFinder(std::size_t channels, std::size_t blocks, std::size_t stride)
+      : blocks_(blocks), history_(channels * blocks), sums_(channels) {
+    if (stride > 0) slow_.emplace(channels, stride);
+  }
 
-  bool has_line(std::size_t channel) const { return sums_[channel].has_line != 0; }
+  bool has_line(std::size_t channel) const {
+    return sums_[channel].has_line != 0 || (slow_ && slow_->has_line(channel));
+  }
   void add(std::uint64_t cell, std::span<const Cell> channels);  // Call it for every cell, in order.
-  void state(State& state) { state(history_, sums_); }
+  void state(State& state) {
+    state(history_, sums_);
+    if (slow_) slow_->state(state);
+  }
 
  private:
   // Of the block under way.
@@ -50,10 +58,12 @@ class LineFinder {
   static void add_cell(const Cell& cell, Sums& sums);
   static Block block_of(const Sums& sums);
   static bool is_line(std::span<const Block> blocks);
+  SlowLineFinder::Glimpse glimpse_of(std::uint64_t cell, std::size_t channel, Sample value) const;
 
   std::size_t blocks_;
   std::vector<Block> history_;  // [channels][blocks]
   std::vector<Sums> sums_;
+  std::optional<SlowLineFinder> slow_;
 };
 
 }  // namespace tidelock::radio

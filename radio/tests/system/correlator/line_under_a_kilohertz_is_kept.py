@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """The kurtosis flagger leaves a line of 200 Hz, in a channel of 320 kHz."""
 # Bug: 1392
-# Open: always
 import sys
 
 import numpy as np
