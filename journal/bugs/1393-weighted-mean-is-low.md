@@ -8,6 +8,18 @@
 But a weight could no longer be worked out from the set's own powers, as docs/correlator.md says and `textbook_test.py` checks. In an integration that was mostly flagged, some differed from that by 76%.
 No weight can both be that formula and be free of the bias, so the change was undone.
 
+**A second attempt** built two more into `ms`. Each takes the powers from other samples, if those agree with the value's own within 4 sigmas. Integrations had 128 spectra, and in the ripple every other channel had a gain of 1.25.
+
+| the powers of | weighted mean | by channel, with a ripple | weight × variance there | a second correlation's weights |
+|---|---|---|---|---|
+| the value itself, as now | 0.984 | 0.984 | 0.97 and 0.99 | the night's |
+| the next channel | 0.999 | 0.972 | 0.61 and 1.71 | the night's |
+| the integration before | 1.000 | 1.000 | 0.99 and 1.01 | up to 110% off in its first integration |
+
+The second is worse than the bug wherever the band is not flat. The third cures it, but a span has no integration before its first, so it fails `times_and_frequencies_test.py`: a second correlation is no longer what the night gave. Both were undone.
+Of weights made from the value's own powers and product, only one that grows with the coherence has no bias, and that would favour interference.
+The bias is the same share of every weak source, so a weak calibrator that is averaged in the same way takes it out.
+
 **Test.** `radio/tests/system/correlator/weighted_mean_is_not_low.py`.
 
 **Found by** a review of the project's own records.
