@@ -9,6 +9,7 @@
 #include "linux/cluster/described_run.hpp"
 #include "linux/network/http_server.hpp"
 #include "linux/network/socket.hpp"
+#include "radio/correlator/astrometry.hpp"
 #include "radio/correlator/integrations.hpp"
 #include "watch/page.hpp"
 
@@ -108,7 +109,8 @@ class ArrayPage {
     }
     const json all = {
         {"integration", last.index},
-        {"unix_s", static_cast<double>(correlator_.observation.start) + correlator_.middle_seconds(last.index)},
+        {"unix_s", static_cast<double>(correlator_.observation.start) +
+                       radio::utc_seconds(correlator_.observation.start, correlator_.middle_seconds(last.index))},
         {"seconds", static_cast<double>(correlator_.integration_rounds) * correlator_.round_seconds()},
         {"scan", last.scan.number},
         {"field", radio::field_name(last.scan)},

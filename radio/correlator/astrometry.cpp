@@ -4,6 +4,7 @@
 #include <erfam.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 
 #include "radio/correlator/lines.hpp"
@@ -14,7 +15,31 @@ namespace {
 // Digits that mean nothing would make a graph depend on the maths library that wrote it.
 double rounded(double value, double scale) { return std::round(value * scale) / scale; }
 
+double tai_less_utc(std::int64_t unix_time) {
+  using namespace std::chrono;
+  const year_month_day date = floor<days>(sys_seconds(seconds(unix_time)));
+  double difference = 0;
+  eraDat(static_cast<int>(date.year()), static_cast<int>(unsigned{date.month()}),
+         static_cast<int>(unsigned{date.day()}), 0, &difference);
+  return difference;
+}
+
+double leap_seconds(std::int64_t start, double within) {
+  constexpr double kLongestS = 1e10;
+  if (!(within > 0)) return 0;
+  return std::round(tai_less_utc(start + static_cast<std::int64_t>(std::min(within, kLongestS))) - tai_less_utc(start));
+}
+
 }  // namespace
+
+double utc_seconds(std::int64_t start, double elapsed) {
+  const double part = elapsed - std::floor(elapsed);
+  return elapsed - (std::lerp(leap_seconds(start, elapsed - 1), leap_seconds(start, elapsed + 1), part) +
+                    leap_seconds(start, elapsed)) /
+                       2;
+}
+
+double elapsed_seconds(std::int64_t start, double utc) { return utc + leap_seconds(start, utc); }
 
 Ephemeris make_ephemeris(std::int64_t start, std::size_t days) {
   constexpr double kJulianDateOf1970 = 2440587.5;

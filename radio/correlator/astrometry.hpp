@@ -1,4 +1,4 @@
-// What is worked out once, when a graph is written. This is all that knows ERFA.
+// What is worked out when a graph is written, or its output is read. This is all that knows ERFA.
 #pragma once
 
 #include "radio/stages/geometry.hpp"
@@ -7,6 +7,11 @@ namespace tidelock::radio {
 
 // By the IAU 2006/2000A precession and nutation. Throws BadInput.
 Ephemeris make_ephemeris(std::int64_t start, std::size_t days);
+
+// Between the seconds that have passed since `start`, and those by which UTC has gone on. They differ by the leap
+// seconds that ERFA knows of. No file has a time for one, so it shares that of the second before, at half the speed.
+double utc_seconds(std::int64_t start, double elapsed);
+double elapsed_seconds(std::int64_t start, double utc);
 
 // On the WGS 84 ellipsoid.
 struct Site {

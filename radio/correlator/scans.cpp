@@ -16,7 +16,7 @@ namespace tidelock::radio {
 namespace {
 
 double seconds_from(std::int64_t start, Duration time) {
-  return static_cast<double>(time / 1s - start) + to_seconds(time % 1s);
+  return elapsed_seconds(start, static_cast<double>(time / 1s - start) + to_seconds(time % 1s));
 }
 
 // A catalogue's "19 39 25.03 -63 42 45.6" is two angles.

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "radio/correlator/astrometry.hpp"
+
 namespace tidelock::radio {
 namespace {
 
@@ -65,7 +67,7 @@ void SigprocWriter::add_header(std::uint64_t cell, std::vector<std::byte>& file)
   field("barycentric", 0);
   field("src_raj", sexagesimal(std::fmod(beam_.towards.ra_deg + 360, 360) / 15));
   field("src_dej", sexagesimal(beam_.towards.dec_deg));
-  field("tstart", 40587 + (static_cast<double>(observation.start) + seconds) / 86400);
+  field("tstart", 40587 + (static_cast<double>(observation.start) + utc_seconds(observation.start, seconds)) / 86400);
   field("tsamp", sample_seconds());
   field("fch1", correlator_.channel_hz(row_.size() - 1) / 1e6);
   field("foff", -correlator_.channel_width_hz() / 1e6);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <thread>
 
+#include "radio/correlator/astrometry.hpp"
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
 
@@ -11,7 +12,7 @@ namespace tidelock::radio {
 namespace {
 
 double mjd_seconds(const Observation& observation, double seconds) {
-  return 40587.0 * 86400 + static_cast<double>(observation.start) + seconds;
+  return 40587.0 * 86400 + static_cast<double>(observation.start) + utc_seconds(observation.start, seconds);
 }
 
 Vector offset_of(const Correlator& correlator, std::size_t antenna) {

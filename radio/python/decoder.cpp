@@ -5,6 +5,7 @@
 #include "linux/cluster/described_run.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "python/native/gil.hpp"
+#include "radio/correlator/astrometry.hpp"
 #include "radio/ms/conversion.hpp"
 
 namespace tidelock::python {
@@ -44,8 +45,10 @@ class Decoder {
     py::list moments;
     for (radio::MeasurementSet::Moment moment; const radio::Integration* integration = next(frames, moment);
          moment = {}) {
-      const std::int64_t unix_ns = correlator_.observation.start * 1'000'000'000 +
-                                   std::llround(correlator_.middle_seconds(integration->index) * 1e9);
+      const std::int64_t unix_ns =
+          correlator_.observation.start * 1'000'000'000 +
+          std::llround(
+              radio::utc_seconds(correlator_.observation.start, correlator_.middle_seconds(integration->index)) * 1e9);
       moments.append(py::dict("time"_a = unix_ns, "scan"_a = moment.scan, "field"_a = py::bytes(moment.field),
                               "centre"_a = std::pair(integration->scan.centre.ra_deg, integration->scan.centre.dec_deg),
                               "uvw"_a = to_numpy(moment.uvw), "data"_a = to_numpy(moment.data),
