@@ -1,0 +1,11 @@
+# 1909: A pin keeps output that cannot be computed again, and that then bars a drain
+
+**Open.** A recording with `--retain` has a pin of rounds 1,700 to 2,600. Every copy of its output is erased. The rest comes back, but rounds 1,500 to 1,531 stay lost. Status is never clean again, and `drain` exits 1 and advises deleting the run.
+
+**Promise.** Output that loses every copy is computed again, also within a pin.
+
+**Cause.** `Pin::held` begins at the cut for every log. A node starts from that cut only at the cut plus its offset, so the pin keeps output that nobody asked for and nothing can make again. The oldest rounds within the retention of a run that has ended stay lost likewise, up to its first record.
+
+**Test.** `tests/system/logs/pin_keeps_no_output_that_cannot_be_made_again.py`.
+
+**Found by** a tester of the core.
