@@ -6,7 +6,6 @@ namespace tidelock {
 namespace {
 constexpr int kFirstTries = 12;  // About one a second.
 constexpr int kLaterTries = 2;
-constexpr std::size_t kMostMisfits = 3;
 constexpr Generation kLongestGap = 3;
 constexpr Duration kSourcePatience = 10s;
 constexpr Duration kRest = 30s;
@@ -25,7 +24,6 @@ Round round_of(const std::string& shortage) {
 void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time now) {
   if (plan.ended() || plan.generation > failed_starts_ + 1) {
     failed_starts_ = 0;
-    misfits_.clear();
     return short_at_start_.clear();
   }
   std::string last;
@@ -38,10 +36,9 @@ void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time n
     if (report->broken == plan.generation || plan.halted || round_of(report->shortage) > 0) continue;
     failed_starts_ = plan.generation;
     short_at_start_.insert(id);
-    if (!report->shortage.starts_with("cannot start node ")) misfits_.insert(plan.generation);
     last = "machine " + plan.machines[id].name + ": " + report->shortage;
   }
-  if (misfits_.size() >= kMostMisfits || short_at_start_.size() >= reports.workers()) hopeless_ = last;
+  if (short_at_start_.size() >= reports.workers()) hopeless_ = last;
   // An agent waits a moment before it gives a generation up. By then the others have said what they lack.
   if (!has_given_up || failed_starts_ != plan.generation) return;
   for (const MachineId id : short_at_start_) {
@@ -92,7 +89,7 @@ void Shortages::update(Plan& plan, const RunReports& reports, Time now) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     const bool is_short = report != nullptr && !report->shortage.empty() && report->broken == plan.generation;
-    if (is_short && report->shortage.starts_with("node ")) {
+    if (is_short && report->shortage.starts_with("node ") && failed_starts_ != plan.generation) {
       std::set<MachineId>& machines = lacked_on_[report->shortage];
       machines.insert(id);
       if (machines.size() >= std::clamp<std::size_t>(reports.workers(), 2, 3))

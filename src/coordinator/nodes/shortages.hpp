@@ -14,7 +14,7 @@ class Shortages {
   void update(Plan& plan, const RunReports& reports, Time now);
   bool is_shunned(MachineId id) const { return shunned_until_.contains(id); }
   // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
-  // Or what has kept the graph from starting in three placements, or on every machine. Then it does not fit.
+  // Or what has kept the graph from starting on every machine. Then it does not fit.
   const std::string& hopeless() const { return hopeless_; }
 
  private:
@@ -24,7 +24,6 @@ class Shortages {
 
   std::string hopeless_;
   Generation failed_starts_ = 0;  // Every generation up to this one has lacked the means to begin.
-  std::set<Generation> misfits_;  // Those that lacked more than a process, which any graph would.
   std::set<MachineId> short_at_start_;
   std::map<std::string, std::set<MachineId>> lacked_on_;
   std::pair<std::uint64_t, std::vector<Round>> since_;  // The plan's orders and cuts.

@@ -6,7 +6,6 @@ A stage takes 3 GiB of scratch memory. Of nine machines, five allow a process 2 
 
 Right: it runs. Seen: it fails, after three placements. With --control only two are small."""
 # Bug: 1906
-# Open: always
 import subprocess
 import sys
 
