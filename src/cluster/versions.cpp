@@ -116,7 +116,8 @@ Round first_end_since(const LogLayout& ours, const LogLayout& theirs) {
   Round first = kForever;
   for (const auto& [epoch, end] : theirs.epoch_ends) {
     if (end.is_foreign && shared && epoch < shared->epoch) continue;
-    const bool is_ours = end.is_foreign ? ours.has_epoch(epoch) : !ours.epoch_ends.contains(epoch);
+    const bool is_known = ours.epoch_ends.contains(epoch) && ours.epoch_ends.at(epoch).round <= end.round;
+    const bool is_ours = end.is_foreign ? ours.has_epoch(epoch) : !is_known;
     if (is_ours) first = std::min(first, end.round);
   }
   return first;

@@ -9,7 +9,6 @@ Right: it gives the bytes of a new run on the same input. Seen: it has gone on f
 other bytes under a clean status. With `beyond` it had passed that checkpoint, and fails as "not deterministic".
 With --control the fork is kept."""
 # Bug: 1944
-# Open: always
 # Cases: beyond
 import os
 import signal
