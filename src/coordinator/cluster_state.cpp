@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "coordinator/logs/catch_up.hpp"
+#include "coordinator/logs/evidence.hpp"
 #include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/status/describe.hpp"
@@ -83,7 +84,13 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   };
   for (const auto& [run, other] : map.runs) {
     const OpenRun* guest = other.options.guest && other.options.guest->host == plan.run ? find(run) : nullptr;
-    if (guest == nullptr || guest->steering() == nullptr) continue;
+    if (guest == nullptr) continue;
+    if (std::ranges::any_of(plan.logs, std::bind_front(needs_evidence, std::cref(plan)))) {
+      const RunReports reports(detector, map, run);
+      ties.awaits_guests |= guest->steering() == nullptr || !all_evidence_is_in(other, reports);
+      if (guest->steering() != nullptr) add_input_read(other, *guest->steering(), reports, plan, ties.read_by_guests);
+    }
+    if (guest->steering() == nullptr) continue;
     for (const LogId feed : feeds_read_out_of_sight(other, guest->steering()->graph(), plan, map))
       ties.stale_feeds.insert(feed);
   }

@@ -131,18 +131,6 @@ bool has_met_other_input(const Plan& plan) {
   });
 }
 
-// In another history, or beyond an end that an operator has forced.
-bool may_have_had_other_input(const Plan& plan) {
-  const auto leaves_input_out = [](const auto& each) {
-    const EpochEnd& end = each.second;
-    return (end.is_foreign && !end.is_provisional) || !end.guessed_from.empty();
-  };
-  const auto has_such_an_end = [&](const LogLayout& log) {
-    return std::ranges::any_of(log.epoch_ends, leaves_input_out);
-  };
-  return plan.forked_from != 0 || !plan.as_host.rivals.empty() || std::ranges::any_of(plan.logs, has_such_an_end);
-}
-
 // Then it has saved nothing beyond its end, whatever the disks have.
 bool is_sealed_since_any_doubt(const LogLayout& log, Epoch epoch) {
   const auto is_earlier = [&](const Abandoned& old) { return number_of(old.epoch) < number_of(epoch); };
@@ -290,6 +278,17 @@ bool needs_its_schedule(const Plan& plan, const Graph& graph, LogId log) {
   const LogLayout& layout = plan.logs[log];
   const bool lacks_end = layout.tail.state != TailState::idle && is_under_it(layout.tail.opened.in.sequence);
   return (lacks_end || std::ranges::any_of(layout.abandoned, lacks_ceiling)) && rests_on_schedule(plan, graph, log);
+}
+
+bool may_have_had_other_input(const Plan& plan) {
+  const auto leaves_input_out = [](const auto& each) {
+    const EpochEnd& end = each.second;
+    return (end.is_foreign && !end.is_provisional) || !end.guessed_from.empty();
+  };
+  const auto has_such_an_end = [&](const LogLayout& log) {
+    return std::ranges::any_of(log.epoch_ends, leaves_input_out);
+  };
+  return plan.forked_from != 0 || !plan.as_host.rivals.empty() || std::ranges::any_of(plan.logs, has_such_an_end);
 }
 
 Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {

@@ -46,6 +46,8 @@ void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& p
 // that knows what status has shown.
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress);
 
+// In another history, or beyond an end that an operator has forced.
+bool may_have_had_other_input(const Plan& plan);
 // How far a copy of an output is known to be of this version of the run. An epoch that it shares with a fork may have
 // gone on there, from input that this one never had.
 Round own_end(const Plan& plan, LogId log, const EpochCopy& copy);

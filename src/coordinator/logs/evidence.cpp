@@ -7,7 +7,7 @@
 namespace tidelock {
 namespace {
 
-// By node: how many rounds it has surely run, or for an input node been given.
+// By node, each for itself.
 std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                                const Progress& progress) {
   std::vector<Round> seen = progress.furthest;
@@ -49,13 +49,25 @@ void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
   }
 }
 
+std::vector<Round> rounds_shown(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
+                                const Progress& progress) {
+  std::vector<Round> rounds = rounds_seen(plan, graph, shape, reports, progress);
+  spread_upstream(graph, rounds);
+  return rounds;
+}
+
+bool needs_evidence(const Plan& plan, const LogLayout& log) {
+  return log.is_feed && !log.tail.is_final() && !plan.can_vouch(log.tail.ensemble);
+}
+
 void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
-                    Progress& progress) {
+                    const std::map<LogId, Round>& read_by_guests, Progress& progress) {
   std::vector<Round> rounds;
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
-    if (plan.logs[feed].tail.is_final() || plan.can_vouch(plan.logs[feed].tail.ensemble)) continue;
-    if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, reports, progress));
-    progress.logs[feed].committed = std::max(progress.committed(feed), rounds[graph.log(feed).node]);
+    if (!needs_evidence(plan, plan.logs[feed])) continue;
+    if (rounds.empty()) rounds = rounds_shown(plan, graph, shape, reports, progress);
+    const Round read = read_by_guests.contains(feed) ? read_by_guests.at(feed) : 0;
+    progress.logs[feed].committed = std::max({progress.committed(feed), rounds[graph.log(feed).node], read});
   }
 }
 

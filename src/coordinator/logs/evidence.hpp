@@ -12,9 +12,16 @@ namespace tidelock {
 // Raises the nodes' rounds, since a link's writer is never more than its delay behind its reader.
 void spread_upstream(const Graph& graph, std::vector<Round>& rounds);
 
-// Raises the marks of the feeds whose members' processes can no longer vouch for them.
+// By node: how many rounds it has surely run, or for an input node been given.
+std::vector<Round> rounds_shown(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
+                                const Progress& progress);
+
+// Whether its members' processes can no longer vouch for the feed's end.
+bool needs_evidence(const Plan& plan, const LogLayout& log);
+
+// Raises the marks of those feeds. What the run's guests have read counts too.
 void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
-                    Progress& progress);
+                    const std::map<LogId, Round>& read_by_guests, Progress& progress);
 
 // Whether every machine that is up has seen the present plan, and has read what its disk holds of the outputs.
 bool all_evidence_is_in(const Plan& plan, const RunReports& reports);

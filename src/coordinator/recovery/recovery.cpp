@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include "cluster/reconcile.hpp"
 #include "cluster/versions.hpp"
+#include "coordinator/runs/borrowed_input.hpp"
 #include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/order_book.hpp"
 #include "coordinator/runs/run_requests.hpp"
@@ -476,8 +477,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   }
   if (plan.state != RunState::deleted) absorb_orders_of_fork(plan, version);
   if (heir == kin.end()) return add_fork(version, next);
-  if (plan.state != RunState::deleted && has_input_beyond(version, plan))
-    plan.as_host.rivals[*heir].seen.add(version.seen);
+  if (plan.state != RunState::deleted && has_input_beyond(version, plan)) note_rival(plan, *heir, version);
 }
 
 // What was deleted as a fork is deleted under the run's own id too, which is all that a late disk knows it by. Says
@@ -579,7 +579,7 @@ void Recovery::add_fork(Plan version, Proposal& next) const {
   while (run == 0 || index_.find(run) != nullptr || next.runs.contains(run)) run += RunId{1} << kFamilyBits;
   Plan& left = next.runs.at(version.run);
   if (left.state != RunState::deleted && (has_input_beyond(version, left) || has_unknown_tail(version, left)))
-    left.as_host.rivals[run] = {version.seen};
+    note_rival(left, run, version).is_being_compared = true;
   fence(version, next.sequence() + 1);
   if (left.state != RunState::deleted || contradicts(version, left.erased))
     version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);

@@ -1,8 +1,36 @@
 #include "coordinator/runs/borrowed_input.hpp"
 
-namespace tidelock {
+#include "cluster/versions.hpp"
 
+namespace tidelock {
+namespace {
+
+// Nothing that it has made, or will make as it is now, needs any later input.
+Round input_end(const Plan& borrower) {
+  if (const std::optional<Rerun>& rerun = borrower.options.rerun)
+    return std::min(rerun->input_end, last_of(rerun->ends));
+  Round end = borrower.ended() && !borrower.unproven ? last_of(borrower.furthest) : kForever;
+  for (const LogLayout& log : borrower.logs) {
+    const bool is_settled = log.tail.is_final() && log.abandoned.empty();
+    if (!log.is_feed) end = std::max(end, is_settled ? log.tail.first : kForever);
+  }
+  return std::min(end, borrower.most_rounds);
+}
+
+}  // namespace
+
+Rival& note_rival(Plan& lender, RunId fork, const Plan& version) {
+  Rival& rival = lender.as_host.rivals.try_emplace(fork, Rival{.parted_at = kForever}).first->second;
+  const std::vector<Round> ends = common_epochs_end(version, lender);
+  rival.parted_at = std::min(rival.parted_at, ends.empty() ? 0 : std::ranges::min(ends));
+  rival.seen.add(version.seen);
+  return rival;
+}
+
+// The lender may have changed its own history between two forks, so the earliest parting holds for all.
 bool has_rival(const Plan& borrower, const Plan& lender, bool is_being_compared) {
+  const auto parts_earlier = [&](const auto& fork) { return fork.second.parted_at < input_end(borrower); };
+  if (std::ranges::none_of(lender.as_host.rivals, parts_earlier)) return false;
   return std::ranges::any_of(lender.as_host.rivals, [&](const auto& fork) {
     return fork.second.is_being_compared == is_being_compared && fork.second.seen.includes(borrower.lender_stamp);
   });
@@ -28,14 +56,12 @@ std::map<LogId, Epoch> last_ends_of(const Plan& lender) {
 // A re-run reads only what was acknowledged at its submission. So it takes a later guess to cut that off, or a fork.
 // One that is under way is not failed for a fork that may yet turn out to be the same.
 bool may_have_replaced_input(const Plan& lender, const Plan& rerun) {
-  const bool has_forked = has_rival(rerun, lender, false) || (rerun.ended() && has_rival(rerun, lender, true));
-  const Round read = std::min(rerun.options.rerun->input_end, last_of(rerun.options.rerun->ends));
+  if (has_rival(rerun, lender, false) || (rerun.ended() && has_rival(rerun, lender, true))) return true;
   const std::optional<std::map<LogId, Epoch>>& known = rerun.as_guest.last_ends;
   for (LogId log = 0; log < lender.logs.size() && lender.logs[log].is_feed; ++log) {
     for (const auto& [epoch, end] : lender.logs[log].epoch_ends) {
       const bool is_later = known && (!known->contains(log) || epoch > known->at(log));
-      const bool may_be_the_fork = has_forked && (is_later || !known || end.is_foreign);
-      if (end.round < read && (may_be_the_fork || (is_later && !end.guessed_from.empty()))) return true;
+      if (is_later && !end.guessed_from.empty() && end.round < input_end(rerun)) return true;
     }
   }
   return false;

@@ -5,6 +5,8 @@
 
 namespace tidelock {
 
+// Notes that the `version` has gone into that fork of the lender.
+Rival& note_rival(Plan& lender, RunId fork, const Plan& version);
 // Whether the lender has such a fork, whose input the borrower may have read. Nothing says which version's it was
 // given.
 bool has_rival(const Plan& borrower, const Plan& lender, bool is_being_compared);

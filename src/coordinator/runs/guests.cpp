@@ -4,6 +4,8 @@
 
 #include <unordered_map>
 
+#include "coordinator/logs/catch_up.hpp"
+#include "coordinator/logs/evidence.hpp"
 #include "coordinator/runs/borrowed_input.hpp"
 
 namespace tidelock {
@@ -35,7 +37,7 @@ void note_cut(Plan& plan, const Graph& graph, std::vector<Round> ends, Position 
 }
 
 // Says whether an operator has ended a feed short of what the guest has read.
-bool follow_ends(Plan& plan, const Graph& graph, const Plan& host, const Progress& progress, Position now) {
+bool follow_ends(Plan& plan, const Graph& graph, const Plan& host, const auto& read_of, Position now) {
   std::map<LogId, Epoch> last_ends;
   std::vector<Round> ends(graph.feeds.size(), kForever);
   bool is_cut_short = false;
@@ -48,8 +50,8 @@ bool follow_ends(Plan& plan, const Graph& graph, const Plan& host, const Progres
       last_ends[log] = end->first;
       if (!noted) continue;
       ends[log] = std::min(ends[log], end->second.round);
-      const Round read = progress.furthest[graph.log(log).node];
-      is_cut_short |= !end->second.guessed_from.empty() && read > std::max(end->second.round, plan.logs[log].trimmed);
+      is_cut_short |=
+          !end->second.guessed_from.empty() && read_of(log) > std::max(end->second.round, plan.logs[log].trimmed);
     }
   });
   plan.as_guest.last_ends = std::move(last_ends);
@@ -112,12 +114,18 @@ void share_feeds(Plan& plan, const Graph& graph, const CutShape& shape) {
   }
 }
 
-void follow_host(Plan& plan, const Graph& graph, const Ties& ties, Progress& progress) {
+void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports, const Ties& ties,
+                 Progress& progress) {
   if (ties.host == nullptr) return;
   const Plan& host = *ties.host;
   const Rounds span{plan.options.guest->cut(), plan.most_rounds};
+  std::vector<Round> shown;
+  const auto read_of = [&](LogId feed) {
+    if (shown.empty()) shown = rounds_shown(plan, graph, shape, reports, progress);
+    return shown[graph.log(feed).node];
+  };
   bool is_astray =
-      follow_ends(plan, graph, host, progress, ties.next) || host.unexplained_switch() > plan.lender_stamp.sequence;
+      follow_ends(plan, graph, host, read_of, ties.next) || host.unexplained_switch() > plan.lender_stamp.sequence;
   follow_schedule(plan, host);
   for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
     follow_trimming(plan.logs[log], host.logs[theirs], span);
@@ -128,6 +136,18 @@ void follow_host(Plan& plan, const Graph& graph, const Ties& ties, Progress& pro
   });
   if (is_astray && !host.unproven) plan.lender_stamp = kNoVersion;
   if (std::string reason = why_host_is_lost(plan, host); !reason.empty() && !plan.ended()) plan.fail(std::move(reason));
+}
+
+void add_input_read(const Plan& plan, const RunSteering& run, const RunReports& reports, const Plan& host,
+                    std::map<LogId, Round>& ends) {
+  if (run.progress().logs.size() != run.graph().log_count() || !plan.has_started() || plan.forked_from != 0) return;
+  if (!host.seen.includes(plan.lender_stamp) || may_have_had_other_input(host)) return;
+  const std::vector<Round> shown = rounds_shown(plan, run.graph(), run.cuts().shape(), reports, run.progress());
+  for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
+    const Round read = shown[run.graph().log(log).node];
+    // Its nodes stand at its first round before that has come.
+    if (read > plan.options.guest->from) ends[theirs] = std::max(ends[theirs], read);
+  });
 }
 
 std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,

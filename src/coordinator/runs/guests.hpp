@@ -20,7 +20,11 @@ bool awaits_fork_check(const Plan& plan, const ClusterMap& map);
 void share_feeds(Plan& plan, const Graph& graph, const CutShape& shape);
 // Gives the guest its host's schedule, and notes which rounds of the shared feeds there still are. So its checkpoints
 // are judged just as if it had trimmed them itself. Fails it if the host is lost.
-void follow_host(Plan& plan, const Graph& graph, const Ties& ties, Progress& progress);
+void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports, const Ties& ties,
+                 Progress& progress);
+// Raises `ends`, by the host's feed, to what the guest has surely read of the host's present history.
+void add_input_read(const Plan& plan, const RunSteering& run, const RunReports& reports, const Plan& host,
+                    std::map<LogId, Round>& ends);
 // For a guest with no checkpoint to go on from. Nothing while a machine that is away may have one.
 std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,
                                bool none_missing);

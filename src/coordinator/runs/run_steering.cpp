@@ -18,6 +18,7 @@ constexpr Duration kFlagCountPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;        // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;        // For one that has asked for a feed to be opened, to connect.
 constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
+constexpr Duration kGuestPatience = 2s;
 constexpr Duration kStartPatience = 10s;
 constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
 
@@ -59,13 +60,13 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.has_started()) return;
   if (plan.options.rerun && !plan.ended()) borrow_earlier_input(plan, *graph_, cuts_.shape());
   progress_.update(plan, *graph_, cuts_.shape(), reports);
-  if (plan.options.guest) follow_host(plan, *graph_, ties, progress_);
+  if (plan.options.guest) follow_host(plan, *graph_, cuts_.shape(), reports, ties, progress_);
   if (std::string reason = why_rate_is_too_low(plan.options.clock.rate, progress_.front());
       !reason.empty() && !plan.ended()) {
     plan.fail(std::move(reason));
   }
   links_.update(plan, reports, links);
-  weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
+  weigh_evidence(plan, *graph_, cuts_.shape(), reports, ties.read_by_guests, progress_);
   recall_saved(plan, reports, progress_);
   stretches_.update(plan, *graph_, reports);
   follow_lenders(plan, *graph_, ties);
@@ -121,8 +122,11 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   }
   note_flagged(plan);
   LogSteering logs(plan, *graph_, reports, progress_, loop_.unix_time());
+  const bool lacks_evidence = awaits_guests(plan, reports, ties);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     give_up_forced(plan.logs[log], log);
+    if (lacks_evidence && plan.logs[log].tail.state != TailState::open && needs_evidence(plan, plan.logs[log]))
+      continue;
     const bool is_closed =
         (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
     logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
@@ -142,6 +146,13 @@ void RunSteering::note_flagged(Plan& plan) {
     const Progress::Mark& mark = progress_.logs[log];
     plan.note_flagged(log, {mark.flagged, mark.epoch, mark.flagged_before});
   }
+}
+
+// A guest must not hold a recording up, so its evidence may come only a little later than the run's own.
+bool RunSteering::awaits_guests(const Plan& plan, const RunReports& reports, const Ties& ties) {
+  if (!ties.awaits_guests) return awaits_guests_since_.reset(), false;
+  if (!awaits_guests_since_ && all_evidence_is_in(plan, reports)) awaits_guests_since_ = loop_.now();
+  return awaits_guests_since_ && loop_.now() - *awaits_guests_since_ < kGuestPatience;
 }
 
 bool RunSteering::has_input(const Plan& plan, const Ties& ties) const {

@@ -24,6 +24,9 @@ struct Ties {
   bool closes_feeds = false;  // A disk has come back with more of them, or with a fork of a guest's host.
   bool may_trim = true;
   std::set<LogId> stale_feeds;  // A guest's former machine may be reading their present epochs.
+  // While a feed's end rests on evidence: by feed, how far guests have read, and whether some have yet to be heard.
+  std::map<LogId, Round> read_by_guests;
+  bool awaits_guests = false;
   // For a re-run, once its lenders are being steered.
   const Plan* feeds = nullptr;
   const StretchKeeper* stretches = nullptr;
@@ -89,6 +92,7 @@ class RunSteering {
   Remedy remedy_for(const Plan& plan, const RunReports& reports, LogId log);
   bool finished(const Plan& plan);
   void note_flagged(Plan& plan);
+  bool awaits_guests(const Plan& plan, const RunReports& reports, const Ties& ties);
   bool has_input(const Plan& plan, const Ties& ties) const;
   std::string why_it_has_no_start(const Plan& plan, const RunReports& reports, const Ties& ties) const;
   void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
@@ -106,6 +110,7 @@ class RunSteering {
   CopiesByMachine pressing_repairs_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
+  std::optional<Time> awaits_guests_since_;
   Pace pace_{0};
   Restarts restarts_;
   Trimmer trimmer_;

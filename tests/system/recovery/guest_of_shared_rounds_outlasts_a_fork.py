@@ -7,7 +7,6 @@ guest has read. The operator deletes the fork. Then every copy of the guest's ou
 Right: the audit says `identical`, and the output is made again. Seen: the audit is refused, since the host "may have
 other input", and the rounds are called lost. With --control both histories are fed the same."""
 # Bug: 1941
-# Open: always
 import shutil
 import sys
 

@@ -8,7 +8,6 @@ power cut the feed's three machines have the disks of round 1,000. The fourth is
 Right: the feed stays closed. Seen: it reopens at round 1,000 under a clean status, beside a guest that has saved 2,032,
 and other bytes are acknowledged for the same rounds. With --control the output is the run's own, and not a guest's."""
 # Bug: 1942
-# Open: always
 import signal
 import subprocess
 import sys
