@@ -23,7 +23,7 @@ These were tried on paper.
 
 Only a counter that outlasts both etcd and a restore, such as a TPM's, would tell the two histories apart.
 
-**Left to try.** The wait need not cost samples. Receivers could be started while their feed is closed, and put what exceeds `--hold` on a disk, unacknowledged, until the end is known. That has not been built.
+**The wait costs no live samples.** Receivers [keep them on a disk](../observatory/a-feed-that-waits.md), unacknowledged, until the end is known.
 
 **Test.** `tests/system/recovery/recovery_goes_on_with_one_absent_disk.py` is expected to fail.
 

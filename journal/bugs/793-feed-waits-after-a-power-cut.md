@@ -19,6 +19,8 @@ That test then leaves the very disks that this one does, and demands that the fe
 
 A coded feed on five with two away is the same: three restarted members deny the next round, two of them may be old, and the third may have lagged. On six or more it waits only if just two of those that are heard lack the last batch.
 
+**The wait costs no live samples.** Receivers [keep them on a disk](../observatory/a-feed-that-waits.md) meanwhile.
+
 **Test.** `tests/system/logs/four_copies_go_on_without_an_absent_member.py` and `coded_feed_goes_on_without_two_absent_members.py` beside it, which are expected to fail.
 
 **Found by** the promise check (`depleted`, seed 66754), and a review of the documents.

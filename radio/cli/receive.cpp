@@ -8,12 +8,15 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
+#include "radio/cli/spool_folder.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/packets/comparer.hpp"
 #include "radio/packets/forwarder.hpp"
 
 namespace tidelock::cli {
 namespace {
+
+constexpr Duration kEndPatience = 500ms;  // Packets wait in the kernel meanwhile.
 
 struct Options {
   ClusterOptions cluster;
@@ -32,7 +35,7 @@ class Progress {
     const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
     if (json_ && !is_source) {
       const nlohmann::ordered_json line = {{"acked", forwarder_.acked()},
-                                           {"held_bytes", backlog_.bytes()},
+                                           {"held_bytes", backlog_.bytes() + backlog_.away_bytes()},
                                            {"conflicts", forwarder_.conflicts()},
                                            {"packets", intake_.counts()}};
       fmt::print("{}\n", line.dump());
@@ -97,6 +100,20 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));
 }
 
+// For a log that does not say where it ends: how far it would have got by now.
+Round furthest_end(const ClusterView& view, LogId log, double bytes_per_s) {
+  const LogLayout& layout = view.plan().logs[log];
+  if (layout.tail.state == TailState::idle || layout.tail.opened.at == 0) return layout.tail.first;
+  const double open_s = to_seconds(view.loop().unix_time()) - static_cast<double>(layout.tail.opened.at) / 1e6;
+  return layout.tail.first + 1 + static_cast<Round>(std::max(0.0, open_s) * bytes_per_s / layout.frame_bytes);
+}
+
+// All that decides where in the feed a packet belongs.
+std::string timing_of(const PacketFlags& flags, const radio::VdifOptions& stream, double bytes_per_s) {
+  return fmt::format("{} {} {} {} {}", flags.format, stream.start.value_or(0), flags.sync_time,
+                     flags.meerkat.first_sample.value_or(0), bytes_per_s);
+}
+
 // Throws Failure unless the feed has every sample of a capture that has been read to its end.
 void vouch_for(const std::string& capture, radio::Receiver& receiver, const radio::Comparer& comparer, Round run_end) {
   if (const std::string shortfall = comparer.shortfall(); !shortfall.empty()) throw Failure(capture + " " + shortfall);
@@ -153,14 +170,27 @@ int receive(const Options& options) {
   };
   std::optional<Round> from;
   radio::EndFinder finder(session.view(), log);
-  finder.find([&](Round end) { from = end; });
+  finder.find([&](Round end) { from = from.value_or(end); });
+  // The sky does not wait for a log that is closed.
+  const bool lacks_end =
+      options.packets.pcap.empty() && !session.run_until([&] { return from.has_value(); }, kEndPatience);
+  if (lacks_end) from = session.view().plan().logs[log].tail.first;
   run_until([&] { return from.has_value(); }, [] {});
   if (!from || !session.view().plan().under_way()) throw Failure("the run has ended");
 
   const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
   const radio::VdifOptions stream = options.packets.vdif.resolve(graph, *from, frame_bytes);
-  if (options.packets.pcap.empty())
-    expect_stream(receiver->sequencer(), session.view(), log, *from, stream, receiver->bytes_per_s());
+  std::optional<SpoolFolder> folder;
+  std::optional<radio::Spool> spool;
+  if (options.packets.pcap.empty()) {
+    const Round end = lacks_end ? furthest_end(session.view(), log, receiver->bytes_per_s()) : *from;
+    expect_stream(receiver->sequencer(), session.view(), log, end, stream, receiver->bytes_per_s());
+    folder.emplace(session.loop(), session.view().plan().run, log, session.view().sender_of(log).token != 0);
+    spool.emplace(*folder, receiver->backlog(), receiver->sequence(),
+                  timing_of(options.packets, stream, receiver->bytes_per_s()));
+    if (receiver->backlog().away_bytes() > 0)
+      receiver->sequencer().expect(receiver->backlog().end(), session.loop().now());
+  }
   // Again and again, since the wall clock may be set, or the other may stand still.
   const Ticker clock_reader(session.loop(), 100ms, [&] {
     if (!stream.start || !options.packets.pcap.empty()) return;
@@ -169,6 +199,18 @@ int receive(const Options& options) {
   });
   const bool is_attended = radio::Correlator::is_in(graph) && radio::Correlator::in(graph).flag_silent_s > 0;
   radio::Forwarder forwarder(session.view(), log, *receiver, is_attended);
+  if (lacks_end) {
+    forwarder.await_end([&](Round end) {
+      receiver->sequencer().expect(radio::position_of_round(end, frame_bytes), session.loop().now());
+      if (end >= stream.until.value_or(kForever)) receiver->backlog().flag_up_to(receiver->sequence().end);
+    });
+  }
+  std::string trouble;
+  forwarder.on_scanned = [&] {
+    if (!spool) return;
+    spool->tick(session.loop().now());
+    if (trouble != spool->trouble() && !(trouble = spool->trouble()).empty()) fmt::print(stderr, "{}\n", trouble);
+  };
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
   const bool reads_capture = !options.packets.pcap.empty();
@@ -199,6 +241,7 @@ int receive(const Options& options) {
   const Plan& plan = session.view().plan();
   const bool is_cut_short = (!is_all_logged() || intake.interrupted()) && plan.state != RunState::done &&
                             forwarder.acked() < plan.options.rounds;
+  if (folder && (is_all_logged() || plan.state == RunState::done)) folder->discard();
   intake.report_end();
   if (session.view().plan().state == RunState::failed) throw Failure("the run has failed; see `tidelock status`");
   if (reads_capture && is_cut_short)

@@ -20,8 +20,9 @@ std::optional<Rounds> Backlog::outage_after(Round round) const {
 
 std::optional<Round> Backlog::first_with_samples(Round from) const {
   const auto stretch = std::ranges::upper_bound(stretches_, position_of_round(from, round_bytes_), {}, &Stretch::end);
-  if (stretch == stretches_.end()) return {};
-  return std::max<Round>(from, stretch->position / round_bytes_);
+  const Round away = first_away(from);
+  if (stretch == stretches_.end()) return away != kForever ? std::optional(away) : std::nullopt;
+  return std::clamp<Round>(stretch->position / round_bytes_, from, away);
 }
 
 void Backlog::flag_up_to(Position position) {
@@ -100,12 +101,15 @@ RoundSet Backlog::lacking(Rounds rounds) const {
   auto stretch = std::ranges::upper_bound(stretches_, next, {}, &Stretch::end);
   for (; stretch != stretches_.end() && stretch->position < to; next = stretch++->end()) flag_before(stretch->position);
   flag_before(to);
+  const Rounds all{static_cast<Round>(from), static_cast<Round>(to)};
+  for (auto away = away_.upper_bound(all.first); away != away_.end() && away->second.first < all.end; ++away)
+    lacking.remove({away->second.within(all).first - all.first, away->second.end - all.first});
   return lacking;
 }
 
 void Backlog::mend(Round first, const Buffer& frames, const RoundSet& lacking) {
   const Rounds rounds = Rounds{first, first + frames.size() / round_bytes_}.within({first_kept(), ready()});
-  if (rounds.empty() || is_full()) return;
+  if (rounds.empty() || is_full() || first_away(rounds.first) < rounds.end) return;
   const std::size_t skipped = (rounds.first - first) * round_bytes_;
   const Buffer own = this->frames(rounds.first, rounds.count());
   const RoundSet gaps = this->lacking(rounds);
@@ -140,6 +144,52 @@ void Backlog::forget_before(Round round) {
     bytes_ -= stretches_.front().values.size();
   }
   extra_bytes_ = std::min(extra_bytes_, bytes_);
+  for (; !away_.empty() && away_.begin()->first <= static_cast<Round>(begin_); away_.erase(away_.begin()))
+    away_bytes_ -= away_.begin()->second.count();
+}
+
+Round Backlog::first_away(Round from) const {
+  const auto away = away_.upper_bound(from * round_bytes_);
+  return away != away_.end() ? std::max(from, away->second.first / round_bytes_) : kForever;
+}
+
+Backlog::Stretches Backlog::settled(Rounds span, std::size_t bytes, Position but_last) const {
+  Stretches found;
+  auto next = std::ranges::lower_bound(stretches_, static_cast<Position>(span.first), {}, &Stretch::position);
+  for (std::size_t size = 0; stretches_.end() - next > but_last && next->span().end <= span.end; ++next) {
+    if (!found.empty() && (size >= bytes || next->position - found.back().end() >= outage_bytes_)) break;
+    size += found.emplace_back(*next).values.size();
+  }
+  return found;
+}
+
+void Backlog::put_away(Rounds span) {
+  const auto first = std::ranges::lower_bound(stretches_, static_cast<Position>(span.first), {}, &Stretch::position);
+  auto end = first;
+  for (; end != stretches_.end() && end->span().end <= span.end; ++end) bytes_ -= end->values.size();
+  stretches_.erase(first, end);
+  away_[span.end] = span;
+  away_bytes_ += span.count();
+}
+
+void Backlog::append_away(Rounds span) {
+  flag_up_to(static_cast<Position>(span.first));
+  end_ = static_cast<Position>(span.end);
+  put_away(span);
+}
+
+void Backlog::bring_back(Rounds span, const Stretches& stretches) {
+  if (away_.erase(span.end) == 0) return;
+  away_bytes_ -= span.count();
+  if (stretches.empty()) {
+    const Rounds lost{span.first / round_bytes_, divide_up(span.end, round_bytes_)};
+    outages_.insert(std::ranges::upper_bound(outages_, lost.end, {}, &Rounds::end), lost);
+    return;
+  }
+  for (const Stretch& stretch : stretches) bytes_ += stretch.values.size();
+  stretches_.insert(std::ranges::lower_bound(stretches_, stretches.front().position, {}, &Stretch::position),
+                    stretches.begin(), stretches.end());
+  forget_before(first_kept());
 }
 
 }  // namespace tidelock::radio

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "core/round_set.hpp"
 #include "radio/packets/datagram.hpp"
@@ -11,10 +12,19 @@ namespace tidelock::radio {
 
 class Backlog {
  public:
+  struct Stretch {
+    Position position = 0;
+    Buffer values;
+    Position end() const { return position + static_cast<Position>(values.size()); }
+    Rounds span() const { return {static_cast<Round>(position), static_cast<Round>(end())}; }
+  };
+  using Stretches = std::vector<Stretch>;
+
   Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes, Position outage_bytes);
 
   std::size_t round_bytes() const { return round_bytes_; }
-  std::size_t bytes() const { return bytes_; }
+  std::size_t bytes() const { return bytes_; }  // In memory.
+  Position begin() const { return begin_; }
   Position end() const { return end_; }
   Round ready() const { return end_ / round_bytes_; }  // Rounds below this are whole.
   bool has_round() const { return end_ - begin_ >= static_cast<Position>(round_bytes_); }
@@ -36,7 +46,7 @@ class Backlog {
   // More than 10%, or 50 ms at once.
   bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
   bool lacks_dropped_samples() const { return dropped_end_ > begin_; }  // For want of room, of rounds that it keeps.
-  bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
+  bool is_half_full() const { return bytes_ + away_bytes_ >= most_bytes_ / 2; }
 
   // What it has now, up to so much, does not count against its limit. The room is taken back as that is logged.
   void make_room(std::size_t bytes) { extra_bytes_ = std::min(bytes, bytes_); }
@@ -59,16 +69,20 @@ class Backlog {
   // The same, for rounds that others have logged.
   void pass_over(Round round);
 
+  // For its spool; spans are by bytes. What is away counts as samples, and must be back before its frames are asked
+  // for.
+  std::size_t away_bytes() const { return away_bytes_; }
+  Round first_away(Round from) const;  // Or kForever.
+  // The first in that span, until they have so many bytes or come to an outage. So many of the newest are left out.
+  Stretches settled(Rounds span, std::size_t bytes, Position but_last) const;
+  void put_away(Rounds span);
+  void append_away(Rounds span);
+  void bring_back(Rounds span, const Stretches& stretches);  // With none, that is an outage.
+
   // Is given the samples that are left out since others have logged their rounds.
   std::function<void(Position, Buffer)> on_passed_over = [](Position, const Buffer&) {};
 
  private:
-  struct Stretch {
-    Position position = 0;
-    Buffer values;
-    Position end() const { return position + static_cast<Position>(values.size()); }
-  };
-
   bool is_full() const { return bytes_ - std::min(bytes_, extra_bytes_) >= most_bytes_; }
 
   std::size_t round_bytes_;
@@ -78,6 +92,8 @@ class Backlog {
   std::deque<Rounds> outages_;
   std::size_t bytes_ = 0;
   std::size_t extra_bytes_ = 0;
+  std::map<Round, Rounds> away_;  // By their ends.
+  std::size_t away_bytes_ = 0;
   Position first_;
   Position begin_;
   Position end_;

@@ -11,6 +11,7 @@ constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
+constexpr Duration kRestartTime = 10s;      // For an agent, and then its receiver.
 constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
@@ -36,7 +37,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_a
       sequencer_(receiver.sequencer()),
       quarantine_(receiver.quarantine()),
       backlog_(receiver.backlog()),
-      acked_(backlog_.ready()),
+      acked_(backlog_.first_kept()),
       heard_end_(backlog_.end()),
       finder_(view, log),
       reader_(view.access(), log),
@@ -89,9 +90,10 @@ void Forwarder::watch_backlog() {
     heard_after_ = std::min(now - std::exchange(heard_at_, now), kMostSilence);
   if (now - ready_at_ > kHoldingPeriod) ready_earlier_ = std::exchange(ready_, backlog_.ready()), ready_at_ = now;
   outages_seen_.erase(outages_seen_.begin(), outages_seen_.upper_bound(acked_));
-  if (client_->stands_by()) outages_seen_.clear();
+  if (client_->stands_by() || is_closed()) outages_seen_.clear();  // No head can go to a standby meanwhile.
   const auto newest = [&] { return outages_seen_.empty() ? acked_ : outages_seen_.rbegin()->first; };
   while (const auto outage = backlog_.outage_after(newest())) outages_seen_[outage->end] = now;
+  if (const auto outage = next_outage(); outage && outage->end > acked_) outages_seen_.try_emplace(outage->end, now);
 
   while (!gaps_.empty() && gaps_.front().rounds.end <= acked_) gaps_.pop_front();
   const Rounds fresh{std::max(acked_, scanned_), backlog_.ready()};
@@ -127,8 +129,10 @@ bool Forwarder::awaits_store() const {
 Round Forwarder::first_awaited_gap() const {
   if (!has_others()) return kForever;
   const Time since = view_.loop().now() - kHandOverTime;
+  const Round in_memory = backlog_.first_away(client_->end());
   const auto gap = std::ranges::find_if(gaps_, [&](const Gap& each) {
     if (each.rounds.first < client_->end()) return false;
+    if (each.rounds.first >= in_memory) return true;
     const bool is_recent = each.seen_at >= since || awaits_store();
     if (!mender_.is_settled(each.rounds))
       return each.is_asked_for ? is_recent || stood_by_at_ >= since : is_recent && backlog_.is_lossy();
@@ -142,8 +146,10 @@ bool Forwarder::awaits_standby(Rounds outage) const {
   if (!has_others()) return false;
   if (seen == outages_seen_.end() || awaits_store()) return true;
   const Time now = view_.loop().now();
-  const bool may_wake = now - other_was_down_at_ < 2 * kHandOverTime &&
-                        backlog_.ready() - outage.first < rounds_in(sequence_.hold + kHandOverTime);
+  const bool is_one_down = now - other_was_down_at_ < 2 * kHandOverTime;
+  const Round held = rounds_in(sequence_.hold + kHandOverTime);
+  if (is_one_down && outage.count() >= held) return now - seen->second < kRestartTime;  // Its spool may have them.
+  const bool may_wake = is_one_down && backlog_.ready() - outage.first < held;
   return now - seen->second < kHandOverTime + (may_wake ? sequence_.hold : 0s);
 }
 
@@ -165,6 +171,7 @@ std::optional<Round> Forwarder::round_to_claim() {
 void Forwarder::send() {
   mender_.tick();
   watch_backlog();
+  on_scanned();
   watch_cluster();
   const Round seasoned = std::exchange(seasoned_, backlog_.ready());
   if (client_->stands_by()) return stand_by();
@@ -173,7 +180,7 @@ void Forwarder::send() {
   const Round awaited = std::min(next_outage().value_or(Rounds{kForever}).first, first_awaited_gap());
   if (awaited <= client_->end() && client_->acked() == client_->end())
     backlog_.make_room(rounds_in(sequence_.hold + 2 * kHandOverTime) * backlog_.round_bytes());
-  const Round end = std::min(seasoned, awaited);
+  const Round end = std::min({seasoned, awaited, backlog_.first_away(client_->end())});
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());
     client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));
@@ -202,6 +209,7 @@ void Forwarder::catch_up() {
     const bool prompt = now - std::exchange(found_at_, now) < 2 * (kCatchUpPeriod + round_trip);
     if (end > found_) grew_at_ = found_at_;
     const bool still = std::exchange(found_, end) == end && prompt;
+    if (on_found_) first_found_ = end, outages_seen_.clear(), std::exchange(on_found_, {})(end);
     if (client_->stands_by()) return note_acked(end);
     if (lacks_end_ || end > client_->end()) {
       backlog_.pass_over(end);
@@ -244,8 +252,13 @@ void Forwarder::claim_after_flags(Round log_end) {
 // Whoever has logged a part of the outage may have the rest, and be only held up. But the attendant is not waited for,
 // or it would run on past the outage and flag true samples.
 void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_still) {
+  if (is_closed()) return;
+  outage.first = std::max(outage.first, first_found_);
   const bool is_shared = log_end > outage.first;
-  const Duration patience = is_shared ? std::max(sequence_.hold / 2, kHandOverTime) : 0s;
+  // The log may get there long after the outage was seen, and only then does the cluster look for another who has it.
+  const double lasted_s = static_cast<double>(outage.count() * backlog_.round_bytes()) / sequence_.bytes_per_s;
+  const Duration hand_over = has_others() ? from_seconds(std::min(lasted_s, to_seconds(kHandOverTime))) : 0s;
+  const Duration patience = is_shared ? std::max(sequence_.hold / 2, kHandOverTime) : hand_over;
   if (log_is_still && view_.loop().now() - grew_at_ >= patience && !awaits_standby(outage)) conceded_ = outage.end;
   if (!is_shared || reader_.busy() || !(is_attended_ || (log_is_still && !awaits_standby(outage)))) return;
   const Round count = std::min(log_end - outage.first, rounds_in(kFlagsLookedAt));

@@ -38,6 +38,11 @@ class Forwarder {
   // Throws BadInput, from the loop, if the log can never take what it has.
   Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_attended);
 
+  // The receiver was begun at a round that the log may have passed. Nothing is sent until the end is known.
+  void await_end(std::function<void(Round)> on_found) { on_found_ = std::move(on_found), lacks_end_ = true; }
+  // Is called whenever all gaps in the backlog have been noted, so that parts of it may be put away.
+  Task on_scanned = [] {};
+
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
   const std::string& notice() const { return notice_; }
@@ -52,6 +57,7 @@ class Forwarder {
   };
 
   Round first_awaited_gap() const;
+  bool is_closed() const { return view_.plan().unproven || view_.plan().logs[log_].tail.state != TailState::open; }
   bool has_others() const { return view_.plan().has_other_sources(log_); }
   void watch_cluster();
   bool awaits_store() const;
@@ -106,6 +112,8 @@ class Forwarder {
   Duration answered_after_{};
   Time grew_at_{};
   Round found_ = 0;
+  std::function<void(Round)> on_found_;
+  Round first_found_ = 0;  // By that. What lies before it was no outage.
   int flags_seen_ = 0;
   Round showed_life_at_ = 0;
   std::optional<Round> awaited_round_;  // Where flags are to stop, until a stream that is late has got there.

@@ -46,8 +46,10 @@ void Mender::tick() {
   const bool repeats = view_.loop().now() - repeated_at_ > kRepeat;
   if (repeats) repeated_at_ = view_.loop().now();
   if (standby_ != kNoMachine) return repeats ? send(*connection_, message_of({})) : answer();
+  const Round in_memory = backlog_.first_away(logged.end);
   for (const Rounds gap : gaps_.runs()) {
-    if (repeats && !is_settled(gap)) fresh_.add(gap);
+    if (!repeats || gap.first >= in_memory) break;
+    if (!is_settled(gap)) fresh_.add(gap);
   }
   if (repeats || !fresh_.empty()) send(*connection_, message_of(std::exchange(fresh_, {})));
 }
@@ -71,6 +73,7 @@ void Mender::answer() {
     const Rounds rounds = gap.within({0, gap.first + batch});
     if (rounds.end > backlog_.ready()) return;
     asked_.remove(rounds);
+    if (backlog_.first_away(rounds.first) < rounds.end) continue;  // It is asked again.
     Mend mend = message_of({});
     mend.rounds.add(rounds);
     mend.lacking = backlog_.lacking(rounds);

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "client/feed_client.hpp"
+#include "cluster/live_receiver.hpp"
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
@@ -13,7 +14,7 @@ constexpr std::uint32_t kGivenUp = 0xFFFF;
 }  // namespace
 
 void Antennas::add_sources(Scenario& scenario, Random& random) {
-  static constexpr const char* kCommands[] = {"print {from}", "print", "receive {from}", "receive {from}"};
+  static constexpr const char* kCommands[] = {"print {from}", "print", "receive {from}", "receive --listen"};
   scenario.rivals = scenario.erasure = false;  // Both need a client that sends the same bytes again.
   scenario.has_hosts = true;
   for (LogId feed = 0; scenario.graph.is_feed(feed); ++feed) {
@@ -44,8 +45,10 @@ void Antennas::run(const SourceJob& job, SimSource& source) {
   if (random_.chance(0.3)) process.after(random_.any_scale(1ms, 4s), [&process] { process.kill(); });
   // One that is not told where to begin plays a recording, which is compared with the log.
   if (verb == "print") return generate(source, feed, first, job.command == verb ? 0 : ++starts_);
+  const bool listens = is_live_receiver(job.command);
   source.be_a_client([=, this, &process, wanted = source.escape()](ClusterView& view) {
-    receive(process, view, feed, first, wanted);
+    // One that listens is started while its feed is closed too, and is told no round.
+    receive(process, view, feed, listens ? view.plan().logs[feed].tail.first : first, wanted);
   });
 }
 

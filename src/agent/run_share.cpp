@@ -83,6 +83,7 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
       [&](LogId log) { return plan_.computes() ? runner_->rewind_point(graph_->log(log).node) : kForever; });
   to_leave_ = directive.room_to_leave.value_or(to_leave_);
   logs_.repairer().leave_room(to_leave_.by_repairs, to_leave_.by_last_copies);
+  sources_.leave_room(to_leave_.by_repairs);
   computed_->checkpoints.leave_room(to_leave_.by_checkpoints);
   computed_->stretches.leave_room(to_leave_.by_records);
   computed_->replicator.obey(directive);

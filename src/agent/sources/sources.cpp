@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
+#include "cluster/live_receiver.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -24,6 +28,45 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
 }
 
 }  // namespace
+
+Sources::Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age)
+    : access_(access), host_(host), plan_(plan), logs_(logs), schedule_age_(std::move(schedule_age)) {
+  std::vector<std::string> names = host.list_spools(run_folder(plan.run) + "/spools");
+  std::ranges::sort(names, std::greater{});
+  for (const std::string& name : names) {
+    LogId feed = 0;
+    char dash = 0;
+    std::uint64_t number = 0;
+    if (!(std::istringstream(name) >> feed >> dash >> number)) continue;
+    if (!spools_.emplace(feed, number).second) host.remove_spool(spool_path(feed, number));
+    unclaimed_spools_.insert(feed);
+  }
+}
+
+std::string Sources::spool_path(LogId feed, std::uint64_t number) const {
+  return fmt::format("{}/spools/{}-{}", run_folder(plan_.run), feed, number);
+}
+
+// The plan keeps a place for every source that may have what the log lacks. A run that was stopped may be resumed.
+void Sources::drop_spools() {
+  std::erase_if(spools_, [&](const auto& spool) {
+    const auto& [feed, number] = spool;
+    if (plan_.unproven || feed >= plan_.logs.size()) return false;
+    const bool goes_on_elsewhere = is_logging(plan_.state) && plan_.logs[feed].tail.state == TailState::open &&
+                                   !is_head(feed) && !plan_.stands_by(access_.self, feed);
+    if (!goes_on_elsewhere && plan_.state != RunState::done) return false;
+    host_.remove_spool(spool_path(feed, number));
+    unclaimed_spools_.erase(feed);
+    return true;
+  });
+}
+
+void Sources::leave_room(std::uint64_t bytes) {
+  if (std::exchange(leaving_bytes_, bytes) == bytes) return;
+  for (auto& [job, state] : jobs_) {
+    if (state.process) state.process->leave_room(bytes);
+  }
+}
 
 void Sources::follow(const Graph& graph) {
   sampling_rate_ = graph.rate;
@@ -47,6 +90,7 @@ void Sources::follow(const Graph& graph) {
     state.outdated_at = std::ranges::count(wanted, job) > 0 ? std::nullopt : std::optional(since);
   }
   drop_outdated();
+  drop_spools();
   const bool is_resubmitted = std::exchange(submission_, plan_.submission) != plan_.submission;
   for (const Job& job : wanted) {
     State& state = jobs_[job];
@@ -143,13 +187,27 @@ void Sources::adopt(Jobs receivers) {
   for (auto& [job, state] : jobs_) {
     logs_.admit_source(job.feeds.front(), state.token);
     state.supply = {.began_at = access_.loop.now()};
+    if (state.spool != 0) spools_[job.feeds.front()] = state.spool;
+    unclaimed_spools_.erase(job.feeds.front());
   }
 }
 
-// For what it holds. A new one would hold nothing, and nobody may have promised that it can run twice.
+// For what it holds. A new one would hold nothing unless there is a spool, and nobody may have promised that it can run
+// twice.
 bool Sources::is_only_kept(LogId feed) const {
   const bool has_a_place = plan_.standby_of(feed) == access_.self || plan_.reserve_of(feed) == access_.self;
   return !is_head(feed) && !(has_a_place && plan_.standbys.contains(feed));
+}
+
+bool Sources::may_start(const Job& job, const State& state) const {
+  const LogId first = job.feeds.front();
+  if (is_only_kept(first) && !unclaimed_spools_.contains(first)) return false;
+  if (is_live_receiver(job.command) && state.closed_since <= access_.loop.now() - kUsualClosure)
+    return plan_.logs[first].tail.first < plan_.options.rounds;
+  return !plan_.unproven && std::ranges::any_of(job.feeds, [&](LogId feed) {
+    const Head* head = logs_.head(feed);
+    return !is_head(feed) || (head != nullptr && (job.attends || head->end() < plan_.options.rounds));
+  });
 }
 
 void Sources::look() {
@@ -157,17 +215,14 @@ void Sources::look() {
   for (auto& [job, state] : jobs_) {
     watch_supply(job.feeds.front(), state);
     if (state.process) watch(job, state);
-    const auto takes_more = [&, attends = job.attends](LogId feed) {
-      const Head* head = logs_.head(feed);
-      return !is_head(feed) || (head != nullptr && (attends || head->end() < plan_.options.rounds));
-    };
+    const bool is_closed = plan_.unproven || (is_head(job.feeds.front()) && logs_.head(job.feeds.front()) == nullptr);
+    state.closed_since = is_closed ? std::min(state.closed_since, access_.loop.now()) : kNever;
     // What failed beside the last head's source may work in its place.
     if (!state.process && is_head(job.feeds.front()) && std::exchange(state.has_stood_by, false))
       std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
-    if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
+    if (state.process || access_.loop.now() < state.restart_at) continue;
     if (state.outdated_at || awaits_predecessor(job)) continue;
-    if (is_only_kept(job.feeds.front())) continue;
-    if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
+    if (may_start(job, state)) start(job, state);
   }
 }
 
@@ -187,6 +242,11 @@ void Sources::start(const Job& job, State& state) {
   state.frozen_looks = 0;
   state.reached.reset();
   state.pace = {};
+  if (plan_.options.sources.contains(feed)) {
+    state.spool = spools_.try_emplace(feed, std::max<Duration>(access_.loop.unix_time(), 1us) / 1us).first->second;
+    state.inherits_spool = unclaimed_spools_.erase(feed) > 0;
+  }
+  order.spool = spool_path(feed, state.spool);
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
@@ -196,6 +256,7 @@ void Sources::start(const Job& job, State& state) {
   } catch (const Failure& failure) {
     return note_failure(job, state, fmt::format("could not be started: {}", failure.what()));
   }
+  state.process->leave_room(leaving_bytes_);
   if (!is_head(feed)) return;
   state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
                      Rounds{printed_from, state.first},
@@ -309,6 +370,7 @@ std::vector<SourceReport> Sources::report() const {
       if (!state.process) continue;
       report.pid = state.process->pid();
       if (!state.prints) report.warmth = state.process->warmth();
+      if (report.warmth == Warmth::unsaid && state.inherits_spool) report.warmth = Warmth::cold;  // As it soon says.
       const bool has_begun = report.warmth != Warmth::unsaid || now - state.untried_since > kWarmUp;
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
       // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.

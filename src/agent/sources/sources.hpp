@@ -2,7 +2,8 @@
 // --synthetic, the attendant, and a command that the graph names are all sources.
 //
 // A source either is a client that writes to its feed itself, or prints frames. Each start gets a new token, which
-// fences all before it, and begins at the round that the head has got to.
+// fences all before it, and begins at the round that the head has got to. A live receiver needs no such round,
+// so it is started while its feed is closed too, and keeps the samples in a spool on this machine's disk.
 #pragma once
 
 #include "agent/sources/source_pace.hpp"
@@ -34,6 +35,8 @@ class Sources {
     std::unique_ptr<SourceProcess> process;
     std::optional<SourcePump> pump;
     std::uint64_t token = 0;
+    std::uint64_t spool = 0;
+    bool inherits_spool = false;
     bool has_printed = false;  // With no pump to take it.
     bool has_stood_by = false;
     bool has_supplied = false;
@@ -45,8 +48,9 @@ class Sources {
     bool always_ends_there = false;
     SourcePace pace;
     Time started_at{};
-    Time heard_at{};         // When it last did not say that it lacks packets.
-    Time warm_at = -kNever;  // When it last said that it has them.
+    Time closed_since = kNever;  // Its feed takes no input.
+    Time heard_at{};             // When it last did not say that it lacks packets.
+    Time warm_at = -kNever;      // When it last said that it has them.
     Time restart_at = -kNever;
     std::optional<Time> outdated_at;  // When its command was changed, or the head last came or went since.
     bool is_dismissed = false;
@@ -63,10 +67,10 @@ class Sources {
   using Jobs = std::map<Job, State>;
 
   // The owner updates `plan` in place, and calls follow() when the logs have followed it.
-  Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age)
-      : access_(access), host_(host), plan_(plan), logs_(logs), schedule_age_(std::move(schedule_age)) {}
+  Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age);
 
   void follow(const Graph& graph);
+  void leave_room(std::uint64_t bytes);  // To the spools, the disk is full when so much is free.
   void restart_outdated(LogId feed);
   std::vector<SourceReport> report() const;
 
@@ -83,6 +87,9 @@ class Sources {
   bool may_linger(const Job& job, const State& state) const;
   bool awaits_predecessor(const Job& job) const;
   bool is_only_kept(LogId feed) const;
+  bool may_start(const Job& job, const State& state) const;
+  std::string spool_path(LogId feed, std::uint64_t number) const;
+  void drop_spools();
   void drop_outdated();
   void look();
   void start(const Job& job, State& state);
@@ -97,6 +104,10 @@ class Sources {
   LogService& logs_;
   ScheduleAge schedule_age_;
   Jobs jobs_;
+  // Each has a number, since one that was dropped may take long to go.
+  std::map<LogId, std::uint64_t> spools_;
+  std::set<LogId> unclaimed_spools_;  // An earlier agent left them, and no source has been started on them.
+  std::uint64_t leaving_bytes_ = 0;
   std::uint64_t submission_ = 0;
   double sampling_rate_ = 0;      // In rounds. The run may have another.
   std::optional<Ticker> ticker_;  // While there are jobs.

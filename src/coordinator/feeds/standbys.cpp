@@ -1,5 +1,7 @@
 #include "coordinator/feeds/standbys.hpp"
 
+#include "cluster/live_receiver.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -58,7 +60,7 @@ class Receivers {
   // Until the head gets samples, those since the last head was lost may be only there, even if it is down for now.
   bool may_have_what_head_lacks(MachineId id) const {
     if (id == kNoMachine || id == head_ || on(head_).is_supplied) return false;
-    return reports_.latest(id) == nullptr || is_surer_than_head(id) ||
+    return reports_.latest(id) == nullptr || is_surer_than_head(id) || !on(id).held.empty() ||
            (on(id).warmth >= Warmth::deaf && !on(id).stays_deaf);
   }
   bool holds_more_than_head(MachineId id) const {
@@ -67,7 +69,7 @@ class Receivers {
 
   bool has_standby() const { return plan_.has_other_sources(feed_); }
   // A receiver that has no standby gets one for as long as its head is to move.
-  bool is_guarded() const { return has_standby() || on(head_).warmth >= Warmth::cold; }
+  bool is_guarded() const { return has_standby() || on(head_).warmth >= Warmth::cold || next_held(head_) != kForever; }
   bool is_to_move(MachineId node) const { return !is_sound(head_) || (node != head_ && is_sound(node)); }
 
   // Of these, the one with which least would be lost.
@@ -152,8 +154,13 @@ void set_place(std::map<LogId, MachineId>& places, LogId feed, MachineId id) {
 
 // An agent ends its receiver unless the plan has a place for it. A machine that is taken for dead may only have paused.
 // And a head that gives way to one with earlier samples may be alone in having later ones.
-void keep_former_sources(Plan& plan, const RunReports& reports, LogId feed) {
+void keep_former_sources(Plan& plan, const RunReports& reports, LogId feed, bool waits) {
   const Tail& tail = plan.logs[feed].tail;
+  if (waits) {  // Nobody can tell yet whose samples the log will lack.
+    for (const MachineId id : plan.standing_by(feed)) plan.former_sources[feed].insert(id);
+    plan.former_sources[feed].insert(tail.head());
+    return;
+  }
   if (!tail.is_being_sealed() && !plan.former_sources.contains(feed)) return;
   const Receivers receivers(plan, reports, feed);
   std::set<MachineId>& kept = plan.former_sources[feed];
@@ -204,9 +211,37 @@ MachineId try_better_place(const Plan& plan, const Receivers& receivers, LogId f
   return best;
 }
 
+// It has as many receivers on live machines as if it were open.
+void keep_listening(Plan& plan, const RunReports& reports, LogId feed, std::span<std::size_t> streams) {
+  const auto is_up = [&](MachineId id) { return plan.machines[id].up; };
+  const MachineId head = plan.logs[feed].tail.head();
+  const auto fill = [&](std::map<LogId, MachineId>& places, MachineId taken) {
+    if (places.contains(feed) && is_up(places.at(feed)) && places.at(feed) != head) return;
+    const MachineId id = Receivers(plan, reports, feed).choose(streams, head, taken);
+    if (id != kNoMachine) places[feed] = id, ++streams[id];
+  };
+  const bool has_two = plan.options.sources.at(feed).standby;
+  if (has_two || !is_up(head)) fill(plan.standbys, plan.reserve_of(feed));
+  if (has_two && !is_up(head)) fill(plan.reserves, plan.standby_of(feed));
+}
+
 }  // namespace
 
-void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
+void WaitingFeeds::update(const Plan& plan, Time now) {
+  const std::map<LogId, Time> before = std::exchange(closed_since_, {});
+  now_ = now;
+  for (const auto& [feed, source] : plan.options.sources) {
+    if (feed >= plan.logs.size() || plan.logs[feed].tail.state == TailState::open || !plan.expects_more(feed)) continue;
+    if (plan.under_way() && plan.options.is_original() && !plan.options.synthetic && is_live_receiver(source.command))
+      closed_since_[feed] = before.contains(feed) ? before.at(feed) : now;
+  }
+}
+
+bool WaitingFeeds::contains(LogId feed) const {
+  return closed_since_.contains(feed) && now_ - closed_since_.at(feed) >= kUsualClosure;
+}
+
+void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports, const WaitingFeeds& waiting) {
   const auto wants_one = [&](LogId feed) {
     const Source* source = !plan.under_way() || !graph.is_feed(feed) ? nullptr : plan.source_of(graph, feed);
     if (source == nullptr || source->standby) return source != nullptr;
@@ -227,7 +262,7 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     const Tail& tail = plan.logs[feed].tail;
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
     if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
-    if (has_source(feed)) keep_former_sources(plan, reports, feed);
+    if (has_source(feed)) keep_former_sources(plan, reports, feed, waiting.contains(feed));
   }
   if (plan.options.sources.empty() || reports.calling_roll()) return;
 
@@ -242,6 +277,7 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   for (const auto& [feed, machine] : plan.reserves) ++streams[machine];
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
+    if (waiting.contains(feed) && has_source(feed)) keep_listening(plan, reports, feed, streams);
     if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
     const Receivers receivers(plan, reports, feed);
     const MachineId node = plan.placement[graph.log(feed).node];

@@ -8,9 +8,20 @@
 
 namespace tidelock {
 
+// The feeds with a live receiver that have been closed for longer than a failover takes.
+class WaitingFeeds {
+ public:
+  void update(const Plan& plan, Time now);
+  bool contains(LogId feed) const;
+
+ private:
+  std::map<LogId, Time> closed_since_;
+  Time now_{};
+};
+
 // Keeps a standby on a sound machine for each feed that asks for one: out of its head's rack, and so that the
-// machines take in equally many streams.
-void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports);
+// machines take in equally many streams. A feed that waits gets one too if its head's machine is down.
+void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports, const WaitingFeeds& waiting);
 
 // The machine that could take the head over without a loss, or kNoMachine.
 MachineId warm_standby(const Plan& plan, const RunReports& reports, LogId feed);

@@ -133,7 +133,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   }
   for (const LogId feed : ties.stale_feeds) logs.renew(feed);
   pressing_repairs_ = logs.pressing_repairs();
-  steer_standbys(plan, *graph_, reports);
+  waiting_feeds_.update(plan, loop_.now());
+  steer_standbys(plan, *graph_, reports, waiting_feeds_);
 }
 
 // The plan is on the disks, so these counts outlast etcd. A dead antenna adds to them in every round, hence the pause.

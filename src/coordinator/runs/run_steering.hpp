@@ -109,6 +109,7 @@ class RunSteering {
   std::set<std::pair<LogId, Epoch>> forced_;
   CopiesByMachine pressing_repairs_;
   std::map<LogId, Time> closed_since_;
+  WaitingFeeds waiting_feeds_;
   std::map<LogId, Time> asked_at_;
   std::optional<Time> awaits_guests_since_;
   Pace pace_{0};

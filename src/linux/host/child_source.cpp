@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 
 #include <csignal>
 #include <fstream>
@@ -64,11 +65,13 @@ ProcessOptions options_for(const std::string& command) {
 
 }  // namespace
 
-ChildSource::ChildSource(EventLoop& loop, const SourceEnvironment& environment, DyingProcesses& dying)
+ChildSource::ChildSource(EventLoop& loop, SourceEnvironment environment, DyingProcesses& dying)
     : loop_(loop),
       dying_(dying),
       name_(environment.job.feeds.at(0)),
       ticker_(loop, kErrorsPeriod, [this] { read_news(), read_errors(); }) {
+  room_ = Fd(or_fail(memfd_create("room", MFD_CLOEXEC), "make a file in memory"));
+  environment.room_file = fmt::format("/proc/{}/fd/{}", getpid(), room_.get());
   Pipe output = make_pipe();
   Pipe errors = make_pipe();
   Pipe news = make_pipe();
@@ -102,6 +105,8 @@ void ChildSource::want(std::size_t bytes) {
   if (bytes > 0 && output_ && !watch_)
     watch_ = loop_.watch(output_.get(), EPOLLIN, [this](std::uint32_t) { read_output(); });
 }
+
+void ChildSource::leave_room(std::uint64_t bytes) { std::ignore = pwrite(room_.get(), &bytes, sizeof bytes, 0); }
 
 void ChildSource::read_output() {
   const std::size_t size = std::min(wanted_, bytes_waiting(output_));

@@ -14,7 +14,7 @@ using DyingProcesses = std::list<std::unique_ptr<Process>>;
 
 class ChildSource final : public SourceProcess {
  public:
-  ChildSource(EventLoop& loop, const SourceEnvironment& environment, DyingProcesses& dying);
+  ChildSource(EventLoop& loop, SourceEnvironment environment, DyingProcesses& dying);
   ~ChildSource() override;
 
   int pid() const override { return has_keeper_ ? told_.pid : process_->pid(); }
@@ -25,6 +25,7 @@ class ChildSource final : public SourceProcess {
   Rounds held() const override;
   std::optional<std::int64_t> is_at() const override;
   std::string note() const override { return note_; }
+  void leave_room(std::uint64_t bytes) override;
   Time last_spoke_at() const override { return spoke_at_; }
   std::string last_message() const override { return last_line_; }
 
@@ -40,6 +41,7 @@ class ChildSource final : public SourceProcess {
   Fd output_;
   Fd errors_;
   Fd news_;
+  Fd room_;
   bool has_keeper_ = false;
   KeeperNews told_;
   std::size_t wanted_ = 0;

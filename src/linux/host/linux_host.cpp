@@ -44,10 +44,13 @@ void release_later(MappedRegion* region) {
 
 }  // namespace
 
-LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file)
+LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file, Disk& disk,
+                     const std::filesystem::path& folder)
     : loop_(loop),
       etcd_(std::move(etcd)),
       key_file_(std::move(key_file)),
+      disk_(disk),
+      folder_(std::filesystem::absolute(folder)),
       agent_bell_(make_bell()),
       relay_bell_(make_bell()),
       agent_watch_(watch_bell(loop, agent_bell_,
@@ -95,7 +98,9 @@ std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
 }
 
 std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
-  return std::make_unique<ChildSource>(loop_, SourceEnvironment{etcd_, key_file_, job}, dying_sources_);
+  SourceEnvironment environment{etcd_, key_file_, job};
+  environment.job.spool = folder_ / job.spool;
+  return std::make_unique<ChildSource>(loop_, std::move(environment), dying_sources_);
 }
 
 // The limits on processes count threads too, and one of those is far cheaper to try.

@@ -1,8 +1,10 @@
 // The Host on Linux: nodes and sources are child processes, and the relay is a thread.
 #pragma once
 
+#include <filesystem>
 #include <thread>
 
+#include "core/disk.hpp"
 #include "link/relay.hpp"
 #include "linux/host/child_node.hpp"
 #include "linux/host/child_source.hpp"
@@ -14,8 +16,9 @@ namespace tidelock {
 
 class LinuxHost final : public Host {
  public:
-  // `etcd` and `key_file` tell a source how to reach the cluster.
-  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file);
+  // `etcd` and `key_file` tell a source how to reach the cluster. `folder` is the disk's.
+  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file, Disk& disk,
+            const std::filesystem::path& folder);
   ~LinuxHost() override;
 
   TcpNetwork& relay_network() { return relay_network_; }
@@ -25,6 +28,8 @@ class LinuxHost final : public Host {
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
+  std::vector<std::string> list_spools(const std::string& folder) override { return disk_.list_folders(folder); }
+  void remove_spool(const std::string& path) override { disk_.remove_folder(path); }
   bool can_start_a_process() override;
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override;
@@ -33,6 +38,8 @@ class LinuxHost final : public Host {
   EventLoop& loop_;
   EtcdAccess etcd_;
   std::string key_file_;
+  Disk& disk_;
+  std::filesystem::path folder_;
   DyingProcesses dying_sources_;
   MappedSnapshots large_snapshots_;
   Fd agent_bell_;

@@ -28,8 +28,11 @@ std::string setting_to_tell(const Fd& pipe);  // As NAME=value. The agent reads 
 struct SourceEnvironment {
   EtcdAccess etcd;
   std::string key_file;
-  SourceJob job;  // Without its command.
+  SourceJob job;          // Without its command.
+  std::string room_file;  // In the agent's memory.
 
+  // What its spool must leave free just now, by the account of the disk's room. Throws Failure.
+  std::uint64_t room_to_leave() const;
   std::string setting() const;  // As NAME=value.
   // Null unless this process is a source, or part of one. Throws BadInput.
   static const SourceEnvironment* of_this_process();

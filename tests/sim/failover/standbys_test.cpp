@@ -100,6 +100,37 @@ output = [{ name = "out", from = "dish" }])";
   EXPECT_EQ(log(kFeed).tail.head(), reserve);
 }
 
+TEST_F(Standbys, OneListensWhileTheFeedWaitsAndThenGetsTheHead) {
+  std::map<std::string, std::weak_ptr<void>> wanted;  // By machine.
+  cluster.workload().run_source = [&](const SourceJob& job, SimSource& source) {
+    source.say(job.machine == "m4" ? Warmth::cold : Warmth::warm);
+    wanted[job.machine] = source.escape();
+  };
+  for (int added = 0; added < 5; ++added, world.run_for(100ms)) cluster.add_machines(1);
+  RunOptions options{.machines = 5};
+  options.sources[kFeed] = {"receive --listen"};
+  const char* text = R"(
+name = "one"
+node = [{ name = "dish", stage = "input", machine = "m4" }]
+output = [{ name = "out", from = "dish" }])";
+  ASSERT_TRUE(cluster.submit(parse_graph(text, "one.toml", cluster.workload().catalog), options));
+  world.run_for(20s);
+  for (const char* name : {"m2", "m3", "m4"}) machine(cluster.plan().find_machine(name)).computer().cut_power();
+  world.run_for(5s);
+  ASSERT_NE(cluster.plan().standby_of(kFeed), kNoMachine);
+  const std::string listener = cluster.plan().machines[cluster.plan().standby_of(kFeed)].name;
+  const std::weak_ptr<void> receiver = wanted.at(listener);
+  world.run_for(100s);
+  ASSERT_NE(log(kFeed).tail.state, TailState::open);
+
+  start_all();
+  const auto leads = [&] {
+    return log(kFeed).tail.state == TailState::open && cluster.plan().machines[log(kFeed).tail.head()].name == listener;
+  };
+  EXPECT_TRUE(world.run_until(leads, world.now() + 10s));
+  EXPECT_FALSE(receiver.expired());
+}
+
 TEST_F(Standbys, AreNotMissedOfASourceThatCanNeverBeWarm) {
   start_on("abc", true);
   EXPECT_THAT(status().problems, testing::Not(Contains(HasSubstr("standby"))));
