@@ -10,6 +10,8 @@ constexpr std::string_view kWrongVersion = "wire version mismatch";
 constexpr std::string_view kPlainPeer = "the peer does not encrypt";
 constexpr const char* kPlainVariable = "TIDELOCK_NO_ENCRYPT";
 
+bool is_plain_agent = false;
+
 }  // namespace
 
 bool is_refusal(std::string_view close_reason) {
@@ -18,6 +20,7 @@ bool is_refusal(std::string_view close_reason) {
 }
 
 void allow_plain_peers(bool allow) {
+  is_plain_agent = allow;
   allow ? setenv(kPlainVariable, "1", 1) : unsetenv(kPlainVariable);  // NOLINT(*mt-unsafe)
 }
 
@@ -49,6 +52,9 @@ std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, con
 }  // namespace
 
 void check_encrypts(const Challenge& challenge) {
+  // Such a peer would refuse to dial back.
+  well_formed(challenge.encrypt == 0 || !is_plain_agent,
+              "the peer encrypts; start no agent with --no-encrypt, or else all of them");
   if (challenge.encrypt != 0) return;
   // Lets a client talk to agents that have --no-encrypt; its own gain was not measured. Off, since an impostor could
   // then ask for no cipher. Set it only for such a cluster. See journal/bugs/214-local-user-takes-over.md.

@@ -4,7 +4,6 @@
 One is started beside three that encrypt. Right: it does not count as up. Seen: it joins, `submit --machines 4` counts
 it, and status is clean. With --control it has another key instead."""
 # Bug: 1946
-# Open: always
 import os
 import sys
 
