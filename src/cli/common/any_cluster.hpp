@@ -4,6 +4,7 @@
 #include "cli/common/cluster_options.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/local_cluster.hpp"
+#include "linux/disk/stored_plans.hpp"
 
 namespace tidelock::cli {
 
@@ -27,6 +28,9 @@ class AnyCluster {
       for (std::size_t i = 0; machines.size() < (is_new ? start.machines_if_new : start.least_machines); ++i)
         machines.insert(i);
       machines_ = static_cast<std::uint32_t>(machines.size());
+      has_live_sources_ = !is_new && std::ranges::any_of(stored_plans(dir), [](const Plan& plan) {
+        return plan.under_way() && !plan.options.sources.empty();
+      });
       // A run that was interrupted goes on at full speed, and would trim the very rounds that the command is about.
       local_.emplace(loop_,
                      LocalCluster::Options{
@@ -41,8 +45,9 @@ class AnyCluster {
 
   ClientSession& session() { return *session_; }
   // For a command that takes long, once it holds the rounds that it needs. Otherwise the disks could fill.
+  // But sources flag all the time since the interruption, which would push what was recorded out of its retention.
   void let_trim() {
-    if (local_) local_->let_trim();
+    if (local_ && !has_live_sources_) local_->let_trim();
   }
   bool was_stopped() const { return local_.has_value(); }
 
@@ -59,6 +64,7 @@ class AnyCluster {
   RunChoice run_;
   EventLoop loop_;
   std::uint32_t machines_ = 0;
+  bool has_live_sources_ = false;
   std::optional<LocalCluster> local_;
   std::optional<ClientSession> session_;
 };

@@ -4,7 +4,6 @@
 `tidelock run` records a digitiser with --retain, and is killed. More than the retention later, the folder is audited,
 while the digitiser still sends. That must not cost the recording. With --control the run was stopped by Ctrl-C."""
 # Bug: 1933
-# Open: always
 import signal
 import socket
 import sys
