@@ -86,9 +86,11 @@ std::uint32_t format_of_record(const Buffer& bytes) { return decode<Format>(byte
 
 ClusterRecord decode_record(const Buffer& bytes) {
   const std::uint32_t format = format_of_record(bytes);
-  if (format != kRecordFormat && !(format == kEarlierRecordFormat && is_last_of_earlier_format(bytes)))
+  if (format > kRecordFormat || format < kEarlierRecordFormat ||
+      (format == kEarlierRecordFormat && !is_last_of_earlier_format(bytes)))
     refuse_record_format(format);
   auto record = decode<ClusterRecord>(bytes);
+  record.format = kRecordFormat;
   const auto known = [&](const auto& entry) { return entry.first < record.machines.size(); };
   well_formed(std::ranges::all_of(record.standings, known) && std::ranges::all_of(record.unheard, known) &&
                   std::ranges::all_of(record.stragglers, known),

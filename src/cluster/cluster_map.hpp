@@ -12,8 +12,8 @@
 
 namespace tidelock {
 
-inline constexpr std::uint32_t kRecordFormat = 6;
-// It is read too, as it was last written. Its first encodings had the same number, and are refused.
+inline constexpr std::uint32_t kRecordFormat = 7;
+// The oldest that is read, as it was last written. Its first encodings had the same number, and are refused.
 inline constexpr std::uint32_t kEarlierRecordFormat = 5;
 
 using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.

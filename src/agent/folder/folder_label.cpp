@@ -20,7 +20,7 @@ void check_was_read_whole(Disk& disk, const Buffer& label) {
 }
 
 void check_is_for(const std::string& machine, const FolderLabel& label) {
-  if (label.format != FolderLabel::kFormat && label.format != FolderLabel::kEarlierFormat) {
+  if (!label.is_read()) {
     throw Failure(
         fmt::format("this folder has format {}, and this tidelock reads {}", label.format, FolderLabel::kFormat));
   }

@@ -10,13 +10,15 @@
 namespace tidelock {
 
 struct FolderLabel {
-  static constexpr std::uint32_t kFormat = 4;         // Of everything in the folder.
-  static constexpr std::uint32_t kEarlierFormat = 3;  // Is read too, if its plans can be, and is then labelled anew.
+  static constexpr std::uint32_t kFormat = 5;         // Of everything in the folder.
+  static constexpr std::uint32_t kEarlierFormat = 3;  // The oldest that is read, if its plans can be.
   static constexpr const char* kPath = "label";
   std::uint32_t format = kFormat;
   DiskId disk = 0;
   std::string machine;
   TL_FIELDS(format, disk, machine)
+
+  bool is_read() const { return format >= kEarlierFormat && format <= kFormat; }  // It is then labelled anew.
 };
 
 // Nothing if the file is empty or damaged.

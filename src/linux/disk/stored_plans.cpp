@@ -39,8 +39,8 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 
 void check_format_of_machine(const fs::path& folder) {
   const std::optional<FolderLabel> label = decode_label(read_if_possible(folder / FolderLabel::kPath, 0, kMiB));
-  if (label && label->format != FolderLabel::kFormat &&
-      !(label->format == FolderLabel::kEarlierFormat && has_only_earlier_plans(folder))) {
+  if (label &&
+      (!label->is_read() || (label->format == FolderLabel::kEarlierFormat && !has_only_earlier_plans(folder)))) {
     throw Failure(fmt::format("the folder {} has format {}, and this tidelock reads {}; use the one that wrote it",
                               folder.string(), label->format, FolderLabel::kFormat));
   }

@@ -10,7 +10,6 @@ deterministic", and drops those fields, so that this release too says `different
 Without that program, the folder's label must have another format than those that it wrote, in
 tests/support/kept/guests.tar.xz. With --control this release is started in its place."""
 # Bug: 1945
-# Open: always
 import os
 import sys
 import tarfile
