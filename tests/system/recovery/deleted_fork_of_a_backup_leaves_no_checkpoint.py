@@ -7,7 +7,6 @@ far. Two original disks return, so their rounds become a fork, which the operato
 Right: after a restart the run gives the bytes of a new run on the same input. Seen: it has gone on from the fork's
 checkpoint, and saves other bytes. With --control the fork is kept."""
 # Bug: 1944
-# Open: always
 import os
 import sys
 import time
