@@ -1,5 +1,6 @@
 // Voltages for a trigger. They come from the feeds' logs, so no graph is waited for.
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/utsname.h>
 
 #include <cmath>
@@ -58,13 +59,18 @@ std::vector<Antenna> choose_antennas(const Options& options, const Plan& plan, c
   return antennas;
 }
 
-void prepare_folder(const fs::path& folder) {
+// It is this dump's alone while the result is open.
+Fd take_folder(const fs::path& folder) {
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
+  Fd lock(or_fail(open(folder.c_str(), O_RDONLY | O_CLOEXEC), "open " + folder.string()));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    throw BadInput(fmt::format("another dump is writing to {}; choose a new folder", folder.string()));
   for (const fs::path& file : fs::directory_iterator(folder)) {
     if (file.extension() == ".vdif") throw BadInput(folder.string() + " has VDIF files already; choose a new folder");
   }
+  return lock;
 }
 
 void check_it_has(const Status& run, const std::vector<Antenna>& antennas, Round end) {
@@ -128,7 +134,7 @@ int dump(const Options& options) {
   const Rounds span{from.value_or(0), to.value_or(0)};
   if (span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
   std::vector<Antenna> antennas = choose_antennas(options, session.view().plan(), graph);
-  prepare_folder(options.folder);
+  const Fd lock = take_folder(options.folder);
 
   std::map<RunId, std::string> runs;
   for (const Antenna& antenna : antennas) {

@@ -4,7 +4,6 @@
 One dump waits for rounds to come. A second trigger gives the same command with another span. It must be refused, as it
 is once the first has finished, or its files must be its own. With --control the first has another folder."""
 # Bug: 1924
-# Open: always
 import random
 import sys
 
