@@ -77,8 +77,9 @@ int export_standard_input(const SetOptions& options) {
   radio::Label label;
   std::size_t got = std::fread(static_cast<void*>(&label), 1, sizeof label, stdin);
   const std::string& run = options.cluster.run.name;
+  const bool is_amid_a_scan = label.scan.intent != radio::Intent::idle;
   radio::Exporter exporter(radio::Correlator::that_made(label, graph), graph,
-                           export_options(options, run.empty() ? graph.name : run));
+                           export_options(options, run.empty() ? graph.name : run, is_amid_a_scan));
   if (got == sizeof label && label.tag == radio::Label::kTag && options.from.value_or(label.round) != label.round) {
     throw BadInput(fmt::format("the input begins with round {}; leave out --from", label.round));
   }

@@ -31,6 +31,22 @@ bool try_lock(const std::string& set, Fd& lock) {
   return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
+// Holds a set's name until the set is there to be locked.
+class NameLock {
+ public:
+  explicit NameLock(const std::filesystem::path& set)
+      : path_(set.parent_path() / fmt::format(".{}.lock", set.filename().string())),
+        file_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)) {
+    insist(flock(file_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK,
+           "another `ms` is writing " + set.string());
+  }
+  ~NameLock() { unlink(path_.c_str()); }
+
+ private:
+  std::filesystem::path path_;
+  Fd file_;
+};
+
 }  // namespace
 
 Exporter::Exporter(Correlator correlator, const Graph& graph, Options options)
@@ -111,6 +127,7 @@ void Exporter::change_set(const std::function<void()>& change) {
 }
 
 void Exporter::write(const Integration& integration) {
+  auto name = written_ == 0 ? std::make_unique<NameLock>(path_of(integration.scan)) : nullptr;
   if (written_ == 0) begin_set(integration.scan);
   if (written_before_) {
     if (rounds_.end > written_before_->end) make_way_for_a_longer_set();
@@ -135,6 +152,7 @@ void Exporter::write(const Integration& integration) {
   });
   count_losses(integration);
   has_written_ = true;
+  if (name) writing_.wait();
 }
 
 // It is never removed, since it may have been flagged or calibrated.

@@ -3,7 +3,6 @@
 
 `read --from`, amid the first scan, is piped to `ms GRAPH`. With --control `ms` reads those rounds from the cluster."""
 # Bug: 1932
-# Open: always
 import sys
 
 from support.lab import START, Lab, need, ok, tl
