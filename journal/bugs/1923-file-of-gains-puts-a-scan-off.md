@@ -1,10 +1,15 @@
 # 1923: A file of gains puts the next scan off
 
-**Open.** The operator loads a bandpass of 4,096 lines, which is confirmed at once. A `scan now` after it begins 8.8 s late, at 500 rounds a second. Until then, what the dishes sample on the new field is given to the old one. 512 inputs of 4,096 channels would make that 105 s at 20,000 rounds a second. Only the round in the confirmation shows it.
+**Open.** While the antennas stand, the operator loads a bandpass of 4,096 lines, which is confirmed at once. A `scan now` after it begins 8.8 s late, at 500 rounds a second. Until then, what the dishes sample on the new field is given to the old one. 512 inputs of 4,096 channels would make that 105 s at 20,000 rounds a second. Only the round in the confirmation shows it.
 
 **Promise.** `now` is when the next integration begins, and no sum holds another field (docs/correlator.md).
 
 **Cause.** The control feed carries one line a round, and `Controller::send_orders` logs them all at once, however far that is ahead of the antennas. Every later order comes behind them.
+
+**What is fixed.** While the antennas sample in real time, `operate` keeps a file's lines only a little ahead of them, and a scan overtakes the rest (`ControllerLiveTest.AScanOvertakesAFileOfGains`). Another operator's scan began 1.4 to 1.5 s after it was typed. The file is confirmed that much later, once its last line is logged.
+On a starved host the same trial gave 2.5 to 11 s.
+
+**What remains.** If the antennas stand or catch up, the file is logged at once, as the test has it. To pace it then would make `operate` wait for ever on a run that is fed only after it returns. An order that is confirmed is logged, and no later one can come before it, so only a control frame that holds a whole file could cure that.
 
 **Test.** `radio/tests/system/attendant/scan_is_not_put_off_by_a_file_of_gains.py`
 

@@ -10,6 +10,8 @@ namespace tidelock::cli {
 namespace {
 
 constexpr Duration kLastOrderPatience = 2s;
+constexpr Duration kReadPeriod = 50ms;
+constexpr std::size_t kMostWaiting = 4096;  // Lines.
 
 struct Options {
   ClusterOptions cluster;
@@ -19,24 +21,27 @@ struct Options {
 // Connects a controller to a cluster and to the operator.
 class Console {
  public:
-  Console(ClientSession& session, const Graph& graph, const std::string& orders)
-      : is_recording_(graph.outputs.empty()),
+  Console(ClientSession& session, const Graph& graph, const std::string& orders, Duration began_at)
+      : loop_(session.loop()),
+        is_recording_(graph.outputs.empty()),
         correlator_(radio::Correlator::in(graph)),
         feeds_(session, correlator_, std::bind_front(&Console::take, this), [this] { controller_.advance(); }),
         controller_(correlator_, feeds_.opener(), say) {
+    read_standard_input(began_at);
+    keep_reading();
     // A mistake here ends the command, before anything is logged.
     if (orders.empty()) return;
-    radio::for_each_line(read_file(orders), orders, [&](radio::Words words) { from_file_.push_back(parse(words)); });
+    radio::for_each_line(read_file(orders), orders,
+                         [&](radio::Words words) { from_file_.push_back(parse(words, began_at)); });
   }
 
-  bool done() const { return input_ended_ && typed_.empty() && controller_.idle(); }
+  bool done() const { return input_ended_ && from_file_.empty() && typed_.empty() && controller_.idle(); }
   bool run_ended() const { return feeds_.ended(); }
   bool input_ended() const { return input_ended_; }
   bool has_unlogged_orders() {
-    read_standard_input();
-    bool is_typed = false;
-    radio::for_each_line(typed_, "standard input", [&](radio::Words) { is_typed = true; });
-    return is_typed || !from_file_.empty() || controller_.has_unlogged_orders();
+    read_standard_input(loop_.unix_time());
+    return !typed_.empty() || !radio::words_of(unfinished_).empty() || !from_file_.empty() ||
+           controller_.has_unlogged_orders();
   }
   bool mistaken() const { return mistaken_; }
 
@@ -46,10 +51,12 @@ class Console {
     std::fflush(stdout);
   }
 
-  radio::Order parse(radio::Words words) const {
+  radio::Order parse(radio::Words words, Duration given_at) const {
     if (is_recording_ && words[0] != "missing" && words[0] != "back")
       throw BadInput("a recording takes only `missing` and `back`; give other orders to its guests, with --run");
-    return radio::Order::parse(words, correlator_, read_file);
+    radio::Order order = radio::Order::parse(words, correlator_, read_file);
+    order.given_at = given_at;
+    return order;
   }
 
   // An order waits for a status that was asked for after it was typed, or it could be answered from older counts.
@@ -57,23 +64,36 @@ class Console {
     controller_.observe(std::move(progress));
     for (const radio::Order& order : std::exchange(from_file_, {})) controller_.obey(order);
     obey_typed();
-    read_standard_input();
+    read_standard_input(loop_.unix_time());
+    ripe_ = typed_.size();
   }
 
-  void read_standard_input() {
+  // So that an order has its time even if the cluster does not answer.
+  void keep_reading() {
+    loop_.after(kReadPeriod, life_.guard([this] {
+      if (typed_.size() < kMostWaiting) read_standard_input(loop_.unix_time());
+      keep_reading();
+    }));
+  }
+
+  void read_standard_input(Duration unix_time) {
     std::array<char, 64 * kKiB> chunk{};
     if (pollfd input = {STDIN_FILENO, POLLIN, 0}; !input_ended_ && poll(&input, 1, 0) == 1) {
       const ssize_t got = read(STDIN_FILENO, chunk.data(), chunk.size());
       input_ended_ = got <= 0;
-      typed_ += input_ended_ ? "\n" : std::string_view(chunk.data(), got);
+      unfinished_ += input_ended_ ? "\n" : std::string_view(chunk.data(), got);
+    }
+    for (std::size_t end = 0; (end = unfinished_.find('\n')) != std::string::npos; unfinished_.erase(0, end + 1)) {
+      if (auto words = radio::words_of(unfinished_.substr(0, end)); !words.empty())
+        typed_.emplace_back(std::move(words), unix_time);
     }
   }
 
   // A mistake here must not end it, since it may be standing in for an antenna.
   void obey_typed() {
-    for (std::size_t end = 0; (end = typed_.find('\n')) != std::string::npos; typed_.erase(0, end + 1)) {
+    for (; ripe_ > 0; --ripe_, typed_.pop_front()) {
       try {
-        if (const auto words = radio::words_of(typed_.substr(0, end)); !words.empty()) controller_.obey(parse(words));
+        controller_.obey(parse(typed_.front().first, typed_.front().second));
       } catch (const BadInput& error) {
         fmt::print(stderr, "{}\n", error.what());
         mistaken_ = true;
@@ -81,29 +101,34 @@ class Console {
     }
   }
 
+  Loop& loop_;
   bool is_recording_;
   const radio::Correlator correlator_;
   ClusterFeeds feeds_;
   radio::Controller controller_;
   std::vector<radio::Order> from_file_;
-  std::string typed_;
+  std::string unfinished_;
+  std::deque<std::pair<std::vector<std::string>, Duration>> typed_;  // Each line's words, and when it came.
+  std::size_t ripe_ = 0;                                             // How many of those came before the last status.
   bool input_ended_ = false;
   bool mistaken_ = false;
+  Lifetime life_;
 };
 
 int operate(const Options& options) {
   ClientSession session(options.cluster.resolve());
+  const Duration began_at = session.loop().unix_time();
   session.await_observation();
   const Graph graph = session.graph();
   if (graph.feeds.empty()) throw BadInput("this graph has no feeds, so there is nothing to operate");
   const bool had_ended = !session.view().plan().under_way();
-  Console console(session, graph, options.orders);
+  Console console(session, graph, options.orders, began_at);
   session.run_until([&] { return console.done() || console.run_ended() || options.cluster.is_stopped(); });
   // An order may still be on its way down a pipe.
   session.run_until([&] { return console.has_unlogged_orders() || console.input_ended(); }, kLastOrderPatience);
   if (console.has_unlogged_orders()) throw Failure("the run has ended, and not every order was logged");
   if (had_ended && !console.input_ended()) throw Failure("the run has ended, and takes no orders");
-  return console.done() && console.mistaken() ? 2 : 0;
+  return console.mistaken() ? 2 : 0;
 }
 
 Action define(CLI::App& app) {

@@ -1,12 +1,28 @@
 #include "radio/correlator/controller.hpp"
 
+#include <bit>
+
+#include "client/present_round.hpp"
+
 namespace tidelock::radio {
+namespace {
+
+constexpr Duration kWatch = 1s;  // Several times what the attendant's flags come apart.
+
+Round flagged(const Progress& progress, const std::string& feed) {
+  return progress.flagged.contains(feed) ? progress.flagged.at(feed) : 0;
+}
+
+bool changes_schedule(const ControlFrame& frame) { return std::bit_cast<Correction>(frame).tag != Correction::kTag; }
+
+}  // namespace
 
 Controller::Controller(const Correlator& correlator, OpenFeed open, Say say)
     : correlator_(correlator), open_(std::move(open)), say_(std::move(say)) {}
 
 void Controller::obey(const Order& order) {
-  for (const ControlFrame& frame : order.frames) unconfirmed_.push_back({frame});
+  for (const ControlFrame& frame : order.frames)
+    unconfirmed_.push_back({frame, order.frames.size() > correlator_.polarisations});
   if (!order.frames.empty()) unconfirmed_.back().completes = order;
   for (const std::string& input : order.inputs) {
     if (order.verb == Order::Verb::back) {
@@ -24,6 +40,7 @@ void Controller::obey(const Order& order) {
 // A refused writer starts again only now, from where the other client is known to have got.
 void Controller::observe(Progress progress) {
   progress_ = std::move(progress);
+  follow_array();
   confirm_orders();
   if (control_ && control_->refused_at()) {
     ++refusals_;
@@ -45,32 +62,83 @@ void Controller::advance() {
   }
 }
 
+Round Controller::sampled() const {
+  PresentRound present;
+  for (const auto& [feed, acked] : progress_.acked) {
+    if (feed != correlator_.control) present.add_feed(acked, flagged(progress_, feed));
+  }
+  return present.get();
+}
+
+// One that has flags and lags may be missing for another operator, who would wait for this one in turn.
 Round Controller::pace() const {
+  const Round least = sampled();
   std::optional<Round> slowest;
   for (const Input& input : correlator_.inputs) {
     const auto acked = progress_.acked.find(input.name);
     if (acked == progress_.acked.end() || missing_.contains(input.name)) continue;
-    slowest = std::min(slowest.value_or(kForever), acked->second);
+    const Round round = flagged(progress_, input.name) > 0 ? std::max(acked->second, least) : acked->second;
+    slowest = std::min(slowest.value_or(kForever), round);
   }
   return slowest.value_or(progress_.filtered);
 }
 
+void Controller::follow_array() {
+  std::vector<Round> rounds;
+  for (const auto& [feed, acked] : progress_.acked) {
+    if (feed != correlator_.control && !missing_.contains(feed)) rounds.push_back(acked);
+  }
+  std::ranges::sort(rounds);
+  const Round median = rounds.empty() ? progress_.filtered : rounds[rounds.size() / 2];
+  array_rounds_.emplace_back(progress_.now, std::max(median, array_rounds_.empty() ? 0 : array_rounds_.back().second));
+  while (array_rounds_.size() > 1 && array_rounds_[1].first + kWatch <= progress_.now) array_rounds_.pop_front();
+}
+
+Controller::Sampling Controller::sampling() const {
+  const double watched_s = to_seconds(array_rounds_.back().first - array_rounds_.front().first);
+  const double logged_s =
+      static_cast<double>(array_rounds_.back().second - array_rounds_.front().second) * correlator_.round_seconds();
+  if (logged_s > 1.5 * std::max(watched_s, to_seconds(kWatch))) return Sampling::otherwise;
+  if (watched_s < to_seconds(kWatch)) return Sampling::not_yet_known;
+  return logged_s < 0.5 * watched_s ? Sampling::otherwise : Sampling::in_real_time;
+}
+
+// The round that was being sampled then, if the logs are behind that; or else 0. Logs that keep their pace all the
+// same show that the clock is wrong, and those that are very far behind are a recording's.
+std::optional<Round> Controller::by_the_clock(Duration unix_time) const {
+  constexpr double kLongestOutageS = 600;
+  const double seconds = to_seconds(unix_time) - static_cast<double>(correlator_.observation.start);
+  const double behind_s = seconds - static_cast<double>(array_rounds_.back().second) * correlator_.round_seconds();
+  if (behind_s <= 0 || behind_s > kLongestOutageS) return 0;
+  if (behind_s > to_seconds(kWatch)) {
+    if (sampling() == Sampling::not_yet_known) return {};
+    if (sampling() == Sampling::in_real_time) return 0;
+  }
+  return std::min(static_cast<Round>(seconds / correlator_.round_seconds()), progress_.rounds - 1);
+}
+
+// No order can come before one that is logged. So gains by channel, of which there may be millions, keep just ahead of
+// antennas that are sampling. They go in bursts, between which another operator can get in.
+bool Controller::must_wait(const Unconfirmed& order) const {
+  if (!order.is_one_of_many) return false;
+  constexpr double kBurstS = 0.5;
+  constexpr double kMarginS = 0.25;  // Before the attendant.
+  const double round_s = correlator_.round_seconds();
+  const double least_s = static_cast<double>(array_rounds_.back().second) * round_s + correlator_.lead_s + kMarginS;
+  const auto end = static_cast<Round>(std::llround(std::ceil(least_s / kBurstS) * kBurstS / round_s));
+  return control_->end() >= end && sampling() != Sampling::otherwise;
+}
+
 // The control feed leads only the slowest antenna, which may have died a while ago. The median one says how far the
-// sampling had got `then`. If none lags behind that, it is 0. If half of them lag far behind the furthest, either they
-// are dead or that is ahead of its time. So they are watched first, and only those that go on sampling count.
+// sampling had got `then`. If half of them lag far behind the furthest, either they are dead or that is ahead of its
+// time. So they are watched first, and only those that go on sampling count.
 std::optional<Round> Controller::present(const Progress& then) const {
-  constexpr Duration kWatch = 1s;  // Several times what the attendant's flags come apart.
-  const auto flagged = [](const Progress& progress, const std::string& feed) {
-    return progress.flagged.contains(feed) ? progress.flagged.at(feed) : 0;
-  };
   std::vector<Round> rounds;
   std::vector<Round> sampling;
-  Round slowest = kForever;
   for (const Input& input : correlator_.inputs) {
     const auto acked = then.acked.find(input.name);
     if (acked == then.acked.end()) continue;
     const auto& [feed, round] = *acked;
-    slowest = std::min(slowest, round);
     if (missing_.contains(feed)) continue;
     rounds.push_back(round);
     const Round new_flags = std::max(flagged(progress_, feed), flagged(then, feed)) - flagged(then, feed);
@@ -86,7 +154,6 @@ std::optional<Round> Controller::present(const Progress& then) const {
     if (!sampling.empty()) rounds = sampling;
   }
   const Round median = rounds[rounds.size() / 2];
-  if (median == slowest) return 0;
   return std::min(median + static_cast<Round>(correlator_.lead_s / round_s), progress_.rounds - 1);
 }
 
@@ -104,9 +171,8 @@ void Controller::confirm_orders() {
     const Unconfirmed& sent = unconfirmed_.front();
     if (sent.completes) say_(sent.completes->confirmation(*sent.carrier, correlator_));
     unconfirmed_.pop_front();
-    if (!unconfirmed_.empty()) continue;
-    control_.reset();
     refusals_ = 0;
+    if (unconfirmed_.empty()) control_.reset();
   }
 }
 
@@ -119,12 +185,24 @@ void Controller::send_orders() {
   }
   if (control_->refused_at()) return;
   push_idle(*control_, first_carrier_);
-  for (Unconfirmed& order : unconfirmed_) {
-    if (order.carrier) continue;
+  for (auto next = unconfirmed_.begin(); next != unconfirmed_.end(); ++next) {
+    if (next->carrier) continue;
+    if (must_wait(*next)) {
+      // A scan may go first, since it does not matter to the gains.
+      const auto scan =
+          std::find_if(next, unconfirmed_.end(), [](const Unconfirmed& each) { return changes_schedule(each.frame); });
+      if (scan == unconfirmed_.end()) return;
+      std::rotate(next, scan, scan + 1);
+    }
+    Unconfirmed& order = *next;
     if (order.completes && order.completes->is_for_now) {
       if (!order.given) order.given = progress_;
-      if (!order.due) order.due = present(*order.given);
-      if (!order.due) return;
+      if (!order.due) {
+        const std::optional<Round> logged = present(*order.given);
+        const std::optional<Round> timed = by_the_clock(order.completes->given_at);
+        if (!logged || !timed) return;
+        order.due = std::max(*logged, *timed);
+      }
       push_idle(*control_, *order.due);
     }
     if (control_->room() == 0) return;
@@ -135,10 +213,11 @@ void Controller::send_orders() {
 
 // Returns whether the antenna is still missing.
 bool Controller::advance_stand_in(const std::string& antenna, StandIn& stand_in) {
-  if (!stand_in.writer) stand_in.writer = open_(antenna, progress_.acked.at(antenna));
+  if (!stand_in.writer) stand_in.writer = open_(antenna, stand_in.first = progress_.acked.at(antenna));
   FeedWriter& writer = *stand_in.writer;
   if (writer.refused_at()) return true;
-  push_flags(writer, stand_in.back.value_or(pace()), correlator_);
+  const Round with_one_flag = std::min(stand_in.first + 1, sampled());  // By which other operators know it.
+  push_flags(writer, stand_in.back.value_or(std::max(pace(), with_one_flag)), correlator_);
   if (!stand_in.back || writer.acked() < std::max(writer.end(), *stand_in.back)) return true;
   say_(fmt::format("{0} is back from round {1}: feed it with --from {1}", antenna, writer.acked()));
   return false;

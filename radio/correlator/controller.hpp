@@ -26,16 +26,25 @@ class Controller {
   struct StandIn {
     std::unique_ptr<FeedWriter> writer;
     std::optional<Round> back;
+    Round first = 0;
   };
   struct Unconfirmed {
     ControlFrame frame;
+    bool is_one_of_many = false;
     std::optional<Order> completes;
     std::optional<Round> carrier;   // The control feed's round, once it has been sent.
     std::optional<Progress> given;  // When one for `now` had its turn,
     std::optional<Round> due;       // and what that came to.
   };
 
+  enum class Sampling { not_yet_known, in_real_time, otherwise };
+
+  Round sampled() const;
   Round pace() const;
+  void follow_array();
+  Sampling sampling() const;
+  std::optional<Round> by_the_clock(Duration unix_time) const;
+  bool must_wait(const Unconfirmed& order) const;
   std::optional<Round> present(const Progress& then) const;
   Round leap() const;
   void confirm_orders();
@@ -46,8 +55,9 @@ class Controller {
   OpenFeed open_;
   Say say_;
   Progress progress_;
-  std::unique_ptr<FeedWriter> control_;  // While there are orders to send.
-  unsigned refusals_ = 0;                // In a row, since the attendant got there first.
+  std::deque<std::pair<Time, Round>> array_rounds_;  // Of the median antenna, over the last second or so.
+  std::unique_ptr<FeedWriter> control_;              // While there are orders to send.
+  unsigned refusals_ = 0;                            // In a row, since the attendant got there first.
   Round first_carrier_ = 0;
   std::deque<Unconfirmed> unconfirmed_;
   std::map<std::string, StandIn> missing_;

@@ -34,6 +34,7 @@ struct Order {
   Round step = 1;      // They take effect only in a round that is a multiple of this.
   bool is_for_now = false;
   std::optional<Scan> scan;
+  Duration given_at{};  // Since 1970, by the operator's clock.
 };
 
 }  // namespace tidelock::radio

@@ -199,6 +199,61 @@ TEST_F(ControllerNowTest, IsNotWhereTheOtherOfTwoHasBeenFedTo) {
   EXPECT_EQ(log("control").acked, 401);
 }
 
+class ControllerLiveTest : public ControllerTest {
+ protected:
+  // The antennas log so many rounds in each tenth of a second, where 100 keeps up.
+  void pass(Duration time, Round rounds) {
+    for (const Time end = now_ + time; now_ < end;) {
+      for (const char* feed : {"a", "b", "c"}) fill(feed, log(feed).acked + rounds);
+      feeds_.deliver();
+      Progress progress = feeds_.progress();
+      progress.now = now_ += 100ms;
+      controller_.observe(progress);
+      controller_.advance();
+    }
+  }
+  void give(const std::string& line, Duration by_the_clock = {}) {
+    const auto read_file = [](const std::string&) {
+      return fmt::to_string(fmt::join(std::vector<std::string>(5000, "a 1 2"), "\n"));
+    };
+    Order order = Order::parse(words_of(line), correlator_, read_file);
+    order.given_at = by_the_clock;
+    controller_.obey(order);
+  }
+
+  Time now_{};
+};
+
+TEST_F(ControllerLiveTest, NowGoesByTheClockWhileTheLogsStand) {
+  pass(2s, 100), pass(5s, 0);
+  give("cancel now", 7s);
+  pass(2s, 0);
+  EXPECT_THAT(said_, ElementsAre("the schedule is cancelled from round 7000"));
+}
+
+TEST_F(ControllerLiveTest, NowGoesByTheLogsIfTheClockIsWrongOrTheyAreARecordings) {
+  pass(2s, 100);
+  give("cancel now", 60s);
+  pass(1s, 100), pass(2s, 0);
+  give("cancel now", 3600s);
+  pass(2s, 0);
+  EXPECT_THAT(said_, ElementsAre(HasSubstr("round 2100"), HasSubstr("round 3000")));
+}
+
+TEST_F(ControllerLiveTest, AScanOvertakesAFileOfGains) {
+  give("gains file");
+  pass(2s, 100);
+  give("scan now x 0 0");
+  pass(4s, 100);
+  EXPECT_THAT(said_, ElementsAre(HasSubstr("the scan is x from round 2800"), "file holds from round 5000"));
+}
+
+TEST_F(ControllerLiveTest, AFileOfGainsDoesNotWaitForAntennasThatStand) {
+  give("gains file");
+  pass(2s, 0);
+  EXPECT_THAT(said_, ElementsAre("file holds from round 4999"));
+}
+
 TEST_F(ControllerTest, MistakesAreRefused) {
   for (const char* line : {"flag a",
                            "missing",

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/guest_planner.hpp"
+#include "client/present_round.hpp"
 #include "linux/cluster/client_session.hpp"
 
 namespace tidelock::cli {
@@ -37,11 +38,11 @@ void leave_out_earlier_results(const Graph& graph, Rounds sampled, Guest& guest)
 }
 
 Round logged_by_now(const Status& host, const Guest& guest) {
-  Round end = 0;
+  PresentRound present;
   for (const LogStatus& log : host.logs) {
-    if (log.is_feed && guest.follows(log.name)) end = std::max(end, log.committed);
+    if (log.is_feed && guest.follows(log.name)) present.add_feed(log.committed, log.flagged);
   }
-  return end;
+  return present.get();
 }
 
 std::optional<Round> where_it_began(ClientSession& session, const std::string& name) {

@@ -4,7 +4,6 @@
 A script gives `missing`, and a scan that lacks its declination. `operate` stands in until the run is stopped.
 With --control no antenna is missing."""
 # Bug: 1934
-# Open: always
 import sys
 
 from support.lab import Lab, T, design, need, ok, sp, until

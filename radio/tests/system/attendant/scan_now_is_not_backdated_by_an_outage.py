@@ -5,7 +5,6 @@ Two machines of three are down for 6 s, while the senders hold their samples. Af
 What was sampled before that must not be given to the new field. In `attendant` only that hangs, and the antennas have
 logged equally far. With --control nothing fails."""
 # Bug: 1922
-# Open: always
 # Cases: attendant
 import contextlib
 import os

@@ -3,7 +3,6 @@
 
 Two antennas of five die, and each is given as `missing` to an `operate` of its own. With --control one has both."""
 # Bug: 1931
-# Open: always
 import sys
 
 from support.lab import Lab, T, design, feed_status, need, ok, until

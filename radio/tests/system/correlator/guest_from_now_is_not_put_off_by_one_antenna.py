@@ -4,7 +4,6 @@
 One antenna of three is out of service for another minute, and the operator has said so, with `missing` and
 `back from=R`. A guest `--from now` must begin where the array is. With --control the antenna is back at once."""
 # Bug: 1925
-# Open: always
 import sys
 
 from support.lab import START, Lab, need, ok, status, tl, until
