@@ -9,7 +9,7 @@
 **Fix.** Two seconds in a row that end at the same low number disprove the rate at any time, if their packets took the whole second to come. The first second that goes further is taken again, whole.
 To go by the numbers alone was rejected: a stream that loses the end of each second has the same ones. But that one pauses.
 
-**Cost.** None is known. A recording has no times of arrival, so `feed --vdif` still takes such seconds for lossy ones. So does `receive` if the rate falls by a tenth or less.
+**Cost.** None is known. A recording has no times of arrival, so `feed --vdif` still takes such seconds for lossy ones.
 
 **Test.** `PacketRates.NoMoreThanTwoSecondsAreTakenOfARateThatHasChangedAndAllOnceItIsRightAgain`, and `PacketRates.SecondsThatHaveOnlyLostTheirEndsAreTaken`.
 

@@ -53,7 +53,7 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
     survey_.emplace(Survey{receiver.selector().copy(), loop.now()});
   }
   // A live receiver that takes over from another has no time to lose.
-  if (!survey_ && (capture_ || receiver.backlog().end() == 0)) receiver.quarantine().doubt_the_rate();
+  if (capture_ || receiver.backlog().end() == 0) receiver.quarantine().doubt_the_rate();
   if (!capture_ && !survey_) return listen();
   ticker_.emplace(loop, 1ms, [this] { survey_ ? survey() : read_capture(); });
 }

@@ -56,10 +56,9 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
   }
   const Origin origin{datagram.sender, format.station, datagram.destination};
-  if (streams_.size() > kMostStreams) streams_.clear();
-  Stream& stream = streams_[origin];
-  if (!header.invalid)
-    stream.rate.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate), datagram.arrival);
+  if (std::max(clippings_.size(), rates_.size()) > kMostStreams) clippings_.clear(), rates_.clear();
+  VdifRateCheck& rate = rates_[{origin.sender, origin.station}];
+  rate.see(header, extension, options_.sample_rate, datagram.arrival);
   if (std::string misfit = header.misfit(options_.sample_rate); !misfit.empty())
     return tally.leave_out(&Tally::malformed, std::move(misfit));
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
@@ -71,30 +70,29 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   .bytes_per_s = options_.sample_rate * format.parts};
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();
-  samples.rate_doubt = stream.rate.doubt();
+  samples.rate_doubt = rate.doubt();
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
-    if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, stream.clipping))
+    if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, clippings_[origin]))
       tally.saturated += values.size();
   });
   return samples;
 }
 
 std::string VdifDepacketiser::misfit(bool has_ended) const {
-  for (const auto& [origin, stream] : streams_) {
-    if (std::string misfit = stream.rate.misfit(has_ended); !misfit.empty() && !stream.rate.was_right_at_first())
-      return misfit;
+  for (const auto& [origin, rate] : rates_) {
+    if (std::string misfit = rate.misfit(has_ended); !misfit.empty() && !rate.was_right_at_first()) return misfit;
   }
   return {};
 }
 
 std::string VdifDepacketiser::misfit_of(const Origin& stream) const {
-  const auto found = streams_.find(stream);
-  return found != streams_.end() ? found->second.rate.misfit(true) : "";
+  const auto found = rates_.find({stream.sender, stream.station});
+  return found != rates_.end() ? found->second.misfit(true) : "";
 }
 
 std::optional<Position> VdifDepacketiser::change_of_rate() const {
-  for (const auto& [origin, stream] : streams_) {
-    if (const auto frame = stream.rate.first_changed(); frame && options_.start)
+  for (const auto& [origin, rate] : rates_) {
+    if (const auto frame = rate.first_changed(); frame && options_.start)
       return frame->position(*options_.start, options_.sample_rate);
   }
   return {};

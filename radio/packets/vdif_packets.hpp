@@ -19,16 +19,12 @@ class VdifDepacketiser final : public Depacketiser {
   std::optional<Position> change_of_rate() const override;
 
  private:
-  struct Stream {
-    Clipping clipping;
-    VdifRateCheck rate;
-  };
-
   ByteView frame_in(ByteView payload);
 
   VdifOptions options_;
   VdifDecoder decoder_;
-  std::map<Origin, Stream> streams_;
+  std::map<Origin, Clipping> clippings_;
+  std::map<Origin, VdifRateCheck> rates_;  // With no destination, since a stream may be dealt out over several.
   std::string advice_;
   bool has_serials_ = false;  // As of the last packet that showed it.
 };

@@ -77,8 +77,15 @@ void VdifConverter::tick(Duration since_last) {
   const bool is_silent = std::exchange(samples_seen_at_tick_, samples_seen_) == samples_seen_;
   const bool is_stuck = aged == next_ && (!held_.empty() || (is_silent && !unplaced_.empty()));
   stuck_ticks_ = is_stuck ? stuck_ticks_ + 1 : 0;
-  const bool is_at_risk = stuck_ticks_ > 1 && !(options_.is_spared && options_.is_spared());
-  if (is_at_risk && stood_for_ >= options_.flag_silent) return pass_on_after([&] { give_up_gaps(); }, 0);
+  const bool holds_for_rate = !unplaced_.empty() || (awaits_rate() && samples_end_ > 0);
+  held_for_rate_ = holds_for_rate ? held_for_rate_ + since_last : 0s;
+  const bool is_at_risk = (stuck_ticks_ > 1 || holds_for_rate) && options_.flag_silent != kNever &&
+                          !(options_.is_spared && options_.is_spared());
+  // A live stream has shown its rate by then. One that is read slowly must not be flagged meanwhile.
+  if (is_at_risk && held_for_rate_ >= std::min<Duration>(options_.flag_silent, kSecondsThatShowTheRate * 1s))
+    return pass_on_after([&] { check_rate(true), trusts_rate_ = true; }, 0);
+  if (is_at_risk && stuck_ticks_ > 1 && stood_for_ >= options_.flag_silent)
+    return pass_on_after([&] { give_up_gaps(); }, 0);
   pass_on(std::ranges::count_if(placed_, [&](const Placed& placed) { return placed.end > aged; }));
 }
 
@@ -160,6 +167,7 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
   header.invalid |= extension.marks_invalid();
   if (header.invalid) {
     ++counts_.invalid;
+    if (header.format.flaw().empty()) rate_.see(header, extension, options_.sample_rate);
     // If it can be placed, the feed goes on through an outage. If not, the gap that it leaves is flagged later.
     const auto known = framer_.threads().find(header.thread);
     const bool sensible =
@@ -175,18 +183,20 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
   if (options_.sample_rate == 0 || options_.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
   if (!options_.start) options_.start = start_by_default(options_, header);
   if (const std::string problem = misfit(header, extension); !problem.empty()) {
-    // Frames that count on beyond a second's end show a wrong rate, however many of each second fit.
-    const bool counts_on =
-        last_frame_ && header.frame - *last_frame_ == 1 && !header.misfit(options_.sample_rate).empty();
-    if (counts_on && awaits_rate()) placed_.clear();
-    return !last_frame_ || counts_on ? refuse(problem) : note_damage(problem);
+    return counts_.frames == 0 ? refuse(problem) : note_damage(problem);
+  }
+  if (const std::string problem = header.misfit(options_.sample_rate); !problem.empty()) {
+    rate_.see(header, extension, options_.sample_rate);
+    if (rate_.counts_on_far()) damaged_in_a_row_ = 0;  // Its second's end will show what they are.
+    note_damage(problem);
+    if (awaits_rate() && rate_.counts_on_far()) check_rate(true);
+    return;
   }
   if (const std::string problem = jump(header); !problem.empty()) {
     note_left_out(position_of(header), {static_cast<Position>(header.format.values()), input_at_});
     return note_damage(problem);
   }
   if (counts_.frames++ == 0) advice_ = extension.advice();
-  last_frame_ = header.frame;
   damaged_in_a_row_ = 0;
   std::vector<std::byte> values(header.format.values());
   if (!decoder_.decode(header.format, frame.subspan(header.format.header_bytes), position_of(header), values,
@@ -196,18 +206,19 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
     std::ranges::transform(frame.last(values.size()), values.begin(), [](std::byte code) { return code ^ kFlagByte; });
   unplaced_.emplace_back(position_of(header), std::move(values));
   samples_seen_ += header.format.samples();
-  rate_.see(header, options_.sample_rate, extension.rate_below(options_.sample_rate));
+  rate_.see(header, extension, options_.sample_rate);
   check_rate(false);
+  if (done() && awaits_rate()) check_rate(true);
 }
 
 // A header that could mean half the rate has its frames wait, until their numbers tell, or three seconds' worth have
 // not.
 void VdifConverter::check_rate(bool has_ended) {
   if (const std::string problem = rate_.misfit(has_ended); !problem.empty()) {
-    placed_.clear();
-    refuse(problem);
+    if (!rate_.was_right_at_first()) placed_.clear();
+    refuse(first_damage_.empty() ? problem : problem + ". The first damage was " + first_damage_);
   }
-  if (!has_ended && rate_.doubt() == RateDoubt::stated_lower &&
+  if (!has_ended && !trusts_rate_ && rate_.doubt() == RateDoubt::stated_lower &&
       unplaced_.size() * unplaced_.back().second.size() < kSecondsThatShowTheRate * options_.sample_rate)
     return;
   for (auto& [position, values] : unplaced_) hold(position, std::move(values));
@@ -216,7 +227,7 @@ void VdifConverter::check_rate(bool has_ended) {
 
 // With any other header they wait only while more keep coming.
 bool VdifConverter::awaits_rate() const {
-  return !has_given_any_ && rate_.doubt() != RateDoubt::none &&
+  return !has_given_any_ && !trusts_rate_ && rate_.doubt() != RateDoubt::none &&
          samples_seen_ < kSecondsThatShowTheRate * options_.sample_rate;
 }
 
@@ -231,11 +242,11 @@ void VdifConverter::emit(ByteView values) {
   sink_(values.first(values.size() - (half_pair_ ? 1 : 0)));
 }
 
-// Why a well-formed frame cannot go into this feed, if it cannot.
+// Why a well-formed frame cannot go into this feed whatever its number, if it cannot.
 std::string VdifConverter::misfit(const VdifHeader& header, const VdifExtension& extension) const {
   if (std::string problem = decoder_.misfit(header.format); !problem.empty()) return problem;
   if (std::string problem = extension.misfit(options_.sample_rate); !problem.empty()) return problem;
-  return header.misfit(options_.sample_rate);
+  return options_.sample_rate % header.format.samples() == 0 ? "" : header.misfit(options_.sample_rate);
 }
 
 // Why its time cannot be believed, if it cannot.

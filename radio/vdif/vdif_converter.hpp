@@ -129,7 +129,6 @@ class VdifConverter {
   std::optional<std::byte> half_pair_;                                 // It has not gone to the sink yet.
   Sink sink_;
   VdifFramer framer_;
-  std::optional<std::uint32_t> last_frame_;  // Its number, of the last that was taken.
   std::uint64_t damaged_in_a_row_ = 0;
   std::string lasting_damage_;  // The first of those.
   std::string first_damage_;
@@ -151,6 +150,8 @@ class VdifConverter {
   Position next_at_tick_ = 0;
   Duration stood_for_{};  // Since `next_` last moved.
   int stuck_ticks_ = 0;   // Of that time, with frames waiting.
+  Duration held_for_rate_{};
+  bool trusts_rate_ = false;  // It could wait no longer for proof.
   bool has_given_any_ = false;
   std::uint64_t samples_seen_ = 0;
   std::uint64_t samples_seen_at_tick_ = 0;

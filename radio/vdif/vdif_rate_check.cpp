@@ -2,120 +2,137 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <utility>
 
 namespace tidelock::radio {
 namespace {
 
-constexpr std::uint64_t kShortSeconds = 2;  // One may be cut short by an outage.
-constexpr std::uint64_t kStrayFrames = 8;
+constexpr std::int64_t kFewFrames = 8;
 
-std::uint64_t samples_through(const VdifHeader& header) { return (header.frame + 1) * header.format.samples(); }
+std::int64_t size_of(const VdifHeader& frame) { return static_cast<std::int64_t>(frame.format.samples()); }
+std::int64_t place_of(const VdifHeader& frame) { return frame.frame * size_of(frame); }
 
 }  // namespace
 
-void VdifRateCheck::see(const VdifHeader& header, std::uint64_t sample_rate, std::uint64_t lower_rate, Time arrival) {
-  sample_rate_ = sample_rate;
-  lower_rate_ = lower_rate;
-  const std::optional<VdifHeader> last = std::exchange(last_, header);
-  const Duration pause = arrival - std::exchange(arrival_, arrival);
-  const std::int64_t second = header.unix_time();
-  // Only two frames in a row say anything, since one number may be damaged.
-  const bool follows_on = last && header.seconds == last->seconds && header.frame == last->frame + 1;
-  if (samples_through(header) > sample_rate) {
-    ++excess_.frames;
-    if (follows_on) excess_.second = second, ++excess_.in_a_row;
+void VdifRateCheck::see(const VdifHeader& header, const VdifExtension& extension, std::uint64_t sample_rate,
+                        Time arrival) {
+  rate_ = static_cast<std::int64_t>(sample_rate);
+  const std::int64_t time = header.seconds_after(0);
+  const std::int64_t end = place_of(header) + size_of(header);
+  if (!header.invalid) {
+    lower_rate_ = static_cast<std::int64_t>(extension.rate_below(sample_rate));
+    is_stated_ = extension.sample_rate() != 0;
+  }
+  if (!second_ && (header.invalid || end > rate_)) return;
+  if (!second_) second_ = {.first = header, .time = time, .began = arrival, .reached = place_of(header)};
+
+  const bool goes_on = time == second_->time && end > second_->reached;
+  const bool turns = time == second_->time + 1 && header.frame < kFewFrames;
+  // The stamp of an invalid frame may be rubbish too.
+  if (end > rate_ || (header.invalid && !goes_on && !turns)) {
+    if (!header.invalid && !goes_on) return;
+    second_->unplaced += size_of(header);
+    second_->counts_on |= !header.invalid && end <= 2 * rate_;
+    second_->heard = arrival;
     return;
   }
-  if (excess_.in_a_row > 0 && !has_left_room_for_excess(header)) count_excess();
-  excess_ = {};
-  last_fitting_ = header;
-  if (full_second_ && second > *full_second_) has_turned_ = true, overrun_second_.reset();
-  if (is_near_the_end(samples_through(header)) && second != excess_second_) full_second_ = second;
-  if (!last) return;
-  if (follows_on && samples_through(header) > longest_second_) {
-    longest_second_ = samples_through(header);
-    seconds_that_long_ = 0;
+  if (goes_on) return other_.reset(), second_->extend(header, arrival);
+  if (time == second_->time || time == second_->time - 1) return;  // It is late, or came by a slower path.
+
+  const bool is_witnessed = other_ && other_->time == time;
+  if (!is_witnessed) other_ = {.first = header, .time = time, .began = arrival};
+  if (end > other_->reached) other_->extend(header, arrival);
+  if (!turns && !is_witnessed) return;
+  judge(*other_);
+  second_ = std::exchange(other_, {});
+}
+
+void VdifRateCheck::Second::extend(const VdifHeader& frame, Time arrival) {
+  last_gap = place_of(frame) - std::exchange(reached, place_of(frame) + size_of(frame));
+  widest_gap = std::max(widest_gap, last_gap);
+  unplaced = 0;
+  counts_on = false;
+  heard = arrival;
+}
+
+// Frames with wrong numbers take the places of those that are missing. Only a higher rate adds any.
+std::int64_t VdifRateCheck::length() const {
+  const std::int64_t length = second_->reached + second_->unplaced;
+  return second_->counts_on ? length : std::min(length, rate_);
+}
+
+bool VdifRateCheck::is_far_too_long(std::int64_t length) const {
+  return length - rate_ > std::min(kFewFrames * size_of(second_->first), rate_ / 10);
+}
+
+// Or it has only lost its end. That leaves a pause, or has the like elsewhere; and a recorder may always lose a few.
+bool VdifRateCheck::is_of_a_lower_rate(const Second& next) const {
+  const std::int64_t lacking = rate_ - length();
+  const bool turns_there = next.time == second_->time + 1 && place_of(next.first) <= lacking / 10;
+  const std::int64_t frame = size_of(second_->first);
+  const std::int64_t few = std::min(rate_ / 10, is_stated_ ? rate_ : std::max(rate_ / 100, 2 * frame));
+  if (!turns_there || length() == frame || lacking <= std::max(few, second_->widest_gap)) return false;
+  const auto samples_in = [&](Duration time) { return to_seconds(time) * static_cast<double>(rate_); };
+  const auto sent = static_cast<double>(length() - place_of(second_->first));
+  const double took = samples_in(second_->heard - second_->began);
+  const double half_of_lacking = static_cast<double>(lacking) / 2;
+  const bool pauses = samples_in(next.began - second_->heard) > half_of_lacking + static_cast<double>(frame);
+  // If an earlier second went further, only the times can show that this one is whole.
+  if (longest_ - length() > lacking / 10) return !pauses && took > sent + half_of_lacking;
+  return !pauses || took < sent / 2;
+}
+
+void VdifRateCheck::judge(const Second& next) {
+  const std::int64_t samples = length();
+  // After a late pulse the next second lacks just what this one has too much.
+  const bool is_made_up_for = next.time - second_->time == samples / rate_ && place_of(next.first) == samples % rate_;
+  if (samples > rate_ && !is_made_up_for) return suspect();
+  if (second_->last_gap > kFewFrames * size_of(second_->first)) return;  // Its last number may be damaged.
+  const bool is_near_the_end = samples >= rate_ - rate_ / 10;
+  const std::int64_t suspected = suspicion_ ? suspicion_->length : rate_;
+  if (is_of_a_lower_rate(next)) {
+    suspect();
+  } else if (suspected < rate_ ? samples > suspected + (rate_ - suspected) / 10 : is_near_the_end) {
+    suspicion_.reset();
+    was_right_ |= is_near_the_end;
   }
-  if (header.seconds == last->seconds + 1 && header.frame == 0) see_turn(*last, arrival, pause);
+  longest_ = std::max(longest_, samples);
 }
 
-// A stuck bit or a late pulse gives wrong numbers to frames that have a place. A higher rate adds frames.
-bool VdifRateCheck::has_left_room_for_excess(const VdifHeader& next) const {
-  const bool goes_on = next.unix_time() == excess_.second;
-  if (!last_fitting_) return goes_on;
-  const Position bytes =
-      next.position(excess_.second, sample_rate_) - last_fitting_->position(excess_.second, sample_rate_);
-  const Position room = bytes / static_cast<Position>(next.format.values()) - 1;
-  return goes_on ? std::cmp_greater_equal(room, excess_.frames) : std::cmp_equal(room, excess_.frames);
+void VdifRateCheck::suspect() {
+  const std::int64_t samples = length();
+  const bool recurs =
+      suspicion_ &&
+      (samples > rate_ ? suspicion_->length > rate_ : std::abs(samples - suspicion_->length) <= (rate_ - samples) / 10);
+  if (recurs && was_right_ && !changed_) changed_.emplace(suspicion_->first).frame = 0;
+  suspicion_ = {second_->first, samples, recurs || is_far_too_long(samples) || doubt() == RateDoubt::disproved};
 }
 
-// At a higher rate every second runs up to the supposed end, and counts on from there. One that does so by a few frames
-// does not disprove the rate, but neither does it bear it out.
-void VdifRateCheck::count_excess() {
-  const auto are_few = [&](std::uint64_t frames) {
-    return frames <= kStrayFrames && frames * last_->format.samples() <= sample_rate_ / 10;
-  };
-  const auto [second, frames, in_a_row] = std::exchange(excess_, {});
-  const bool is_at_the_end = second == full_second_ || second == excess_second_;
-  if (!is_at_the_end && !overrun_second_ && (has_turned_ || are_few(in_a_row))) return;
-  if (second != excess_second_) excess_frames_ = 0;
-  const bool recurs = std::exchange(excess_second_, second) == second - 1;
-  excess_frames_ += in_a_row;
-  full_second_.reset();
-  if (recurs || !are_few(excess_frames_)) overrun_second_ = second;
-  if (recurs && has_turned_) changed_second_ = changed_second_.value_or(second - 1);
-}
-
-// Once the rate has been borne out, short seconds are more likely to have lost their ends. But that leaves a pause.
-void VdifRateCheck::see_turn(const VdifHeader& last, Time arrival, Duration pause) {
-  const std::uint64_t samples = samples_through(last);
-  if (samples == longest_second_) ++seconds_that_long_;
-  const double lacking_s = 1 - static_cast<double>(samples) / static_cast<double>(sample_rate_);
-  const double took_s = to_seconds(arrival - pause - std::exchange(turned_at_, arrival));
-  const bool is_slow =
-      has_turned_ && !is_near_the_end(samples) && to_seconds(pause) < lacking_s / 2 && took_s > 1 - lacking_s / 2;
-  if (std::exchange(slow_second_, is_slow ? samples : 0) != samples || !is_slow) return;
-  longest_second_ = samples;
-  seconds_that_long_ = kShortSeconds;
-  changed_second_ = changed_second_.value_or(last.unix_time() - 1);
-}
-
-// A recorder may lose the last few frames of each second.
 RateDoubt VdifRateCheck::doubt() const {
-  if (overrun_second_) return RateDoubt::disproved;
-  if (is_near_the_end(longest_second_)) return has_turned_ ? RateDoubt::none : RateDoubt::unproven;
-  if (seconds_that_long_ >= kShortSeconds) return RateDoubt::disproved;
-  return lower_rate_ != 0 && longest_second_ <= lower_rate_ ? RateDoubt::stated_lower : RateDoubt::unproven;
+  if (suspicion_ && suspicion_->is_certain) return RateDoubt::disproved;
+  if (was_right_) return RateDoubt::none;
+  const bool fits_lower = second_ && std::max(longest_, second_->reached - second_->last_gap) <= lower_rate_;
+  return fits_lower ? RateDoubt::stated_lower : RateDoubt::unproven;
 }
 
+// Any stream may stop short. But no second is left to speak for one that has never been right.
 VdifRateCheck VdifRateCheck::ended() const {
   VdifRateCheck check = *this;
-  if (excess_.in_a_row > 0) check.count_excess();
-  if (!has_turned_) check.overrun_second_ = check.excess_second_;  // No second is left to speak for the rate.
+  if (!second_) return check;
+  if (length() > rate_ || (!was_right_ && suspicion_ && suspicion_->length == length())) check.suspect();
+  if (std::optional<Suspicion>& suspicion = check.suspicion_; suspicion && !was_right_)
+    suspicion->is_certain |= suspicion->length > rate_ || suspicion->length == lower_rate_;
   return check;
 }
 
-std::optional<VdifHeader> VdifRateCheck::first_changed() const {
-  const std::optional<std::int64_t> second = ended().changed_second_;
-  if (!second) return {};
-  VdifHeader frame = VdifHeader::at(*second);
-  frame.format = last_->format;
-  return frame;
-}
-
 std::string VdifRateCheck::misfit(bool has_ended) const {
-  if (has_ended ? ended().overrun_second_ : overrun_second_) {
-    return fmt::format(
-        "its frame numbers go on beyond {} samples in a second; change the graph's --bandwidth or --sample-rate",
-        sample_rate_);
-  }
-  const std::uint64_t enough = has_ended && longest_second_ == lower_rate_ ? 1 : kShortSeconds;
-  if (seconds_that_long_ < enough || is_near_the_end(longest_second_)) return {};
-  return fmt::format(
-      "its frame numbers start again after {} samples in each second, not {}; change the graph's --bandwidth or "
-      "--sample-rate",
-      longest_second_, sample_rate_);
+  const std::optional<Suspicion> suspicion = has_ended ? ended().suspicion_ : suspicion_;
+  if (!suspicion || !suspicion->is_certain) return {};
+  return fmt::format("its frame numbers {}; change the graph's --bandwidth or --sample-rate",
+                     suspicion->length > rate_ ? fmt::format("go on beyond {} samples in a second", rate_)
+                                               : fmt::format("start again after {} samples in each second, not {}",
+                                                             suspicion->length, rate_));
 }
 
 }  // namespace tidelock::radio

@@ -1,6 +1,9 @@
 // What a receiver makes of frame numbers that do not fit the sample rate.
 #include <gmock/gmock.h>
 
+#include <random>
+#include <set>
+
 #include "radio/packets/receiver.hpp"
 #include "radio/packets/vdif_packets.hpp"
 
@@ -94,6 +97,39 @@ TEST_F(PacketRates, SecondsThatHaveOnlyLostTheirEndsAreTaken) {
   start(true), seconds(0, 2);
   for (std::int64_t second = 2; second < 8; ++second) send(second, 0, 50), now += 500ms;
   EXPECT_EQ(taken(), 500);
+}
+
+TEST_F(PacketRates, SoAreTheyFromTheStartIfTheyPauseOrLoseTheLikeElsewhere) {
+  for (const Position sent : {60, 97}) {
+    start(true);
+    for (std::int64_t second = 0; second < 8; ++second) send(second, 0, sent), now += (100 - sent) * 10ms;
+    EXPECT_EQ(taken(), 8 * sent);
+  }
+  start(true);
+  for (Position first = 0; first < 800; first += 20) send(first / 100, first % 100, first % 100 + 17, 11ms);
+  receiver->sequencer().advance(now + 1min);
+  EXPECT_EQ(taken(), 8 * 85);
+}
+
+TEST_F(PacketRates, LossRepeatsAndDisorderHideNoWrongRateAndDisproveNoRightOne) {
+  std::mt19937 random;
+  for (int trial = 0; trial < 50; ++trial) {
+    for (const Position rate : {50, 100, 200}) {
+      start(true);
+      std::multimap<Time, Position> arrivals;
+      std::set<Position> sent;
+      for (Position number = 0; number < 10 * rate; ++number) {
+        for (int path = 0; path < 2; ++path) {
+          if (random() % 5 == 0) continue;
+          arrivals.emplace(now + number * Duration(1s) / rate + random() % 30 * 1ms, number);
+          sent.insert(number);
+        }
+      }
+      for (const auto& [time, number] : arrivals) now = time, send(number / rate, number % rate, number % rate + 1, 0s);
+      receiver->sequencer().advance(now + 1s);
+      EXPECT_EQ(taken(), rate == 100 ? sent.size() : 0) << rate << " " << trial;
+    }
+  }
 }
 
 }  // namespace

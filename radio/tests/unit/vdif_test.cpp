@@ -250,6 +250,32 @@ TEST(Vdif, FramesBehindAGapWaitUntilOthersWouldFlagThemButAStrayGoesOnWaiting) {
   EXPECT_EQ(given, 23);
 }
 
+TEST(Vdif, ASlowStreamWaitsForItsRateOnlyUntilItWouldBeFlagged) {
+  std::size_t given = 0;
+  bool is_spared = true;
+  VdifConverter converter({.sample_rate = 800, .flag_silent = 3s, .is_spared = [&] { return is_spared; }},
+                          [&](ByteView out) { given += out.size() / 8; });
+  for (std::uint32_t number = 0; number < 40; ++number) {
+    is_spared = number < 30;
+    converter.push(Buffer(Frame{number}.bytes()).view());
+    converter.tick(200ms);
+    EXPECT_EQ(given > 0, !is_spared) << number;
+  }
+  EXPECT_GE(given, 37);
+}
+
+TEST(Vdif, ALatePulseCostsOnlyItsOwnFramesButNumbersThatStayBadEndTheFeed) {
+  const auto feed = [](const std::vector<Frame>& frames) { return rounds(frames, {.sample_rate = 800}); };
+  for (const std::uint32_t late : {1, 5, 80}) {
+    std::vector<Frame> frames = at_100_a_second({{0, 500}});
+    for (std::uint32_t each = 0; each < late; ++each) frames[200 + each] = {100 + each, 1};
+    EXPECT_THAT(feed(frames), testing::AllOf(testing::SizeIs(500), testing::Contains(kFlag).Times(late)));
+  }
+  std::vector<Frame> frames = at_100_a_second({{0, 500}});
+  for (Frame& frame : std::span(frames).subspan(250)) frame.number |= 65536;
+  EXPECT_THAT([&] { feed(frames); }, refusal("it is frame 65586"));
+}
+
 TEST(Vdif, OfTwoFramesWithOneStampAndOtherSamplesNotEvenTheFirstIsTaken) {
   const std::string other(8, '\x8F');
   EXPECT_THAT(rounds({{0}, {.number = 1, .payload = other}, {2}, {1}, {3}}), ElementsAre(0, kFlag, 2, 3));

@@ -29,9 +29,11 @@ bool SourcePace::stays_behind(Round log_end, double rate) const {
   if (seconds(std::min(-first_->round, static_cast<std::int64_t>(log_end) - latest.round)) <= kAwaitedSeconds)
     return false;
   const double pace = seconds(latest.round - recent_.front().round) / to_seconds(latest.time - recent_.front().time);
-  // A recording may be read at any pace, but only a clock that is stuck at one second goes round.
-  const auto goes_back = [&](const Mark& from, const Mark& to) { return seconds(from.round - to.round) > kStepBackS; };
-  return std::abs(pace) < kTolerance && std::ranges::adjacent_find(recent_, goes_back) != recent_.end();
+  // A recording may be read at any pace, and its files may overlap. Only a clock that is stuck goes round each second.
+  int steps_back = 0;
+  for (std::size_t i = 1; i < recent_.size(); ++i)
+    steps_back += seconds(recent_[i - 1].round - recent_[i].round) > kStepBackS ? 1 : 0;
+  return std::abs(pace) < kTolerance && steps_back > 1 && steps_back * 2s > latest.time - recent_.front().time;
 }
 
 }  // namespace tidelock

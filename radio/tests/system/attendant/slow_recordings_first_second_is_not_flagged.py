@@ -5,7 +5,6 @@ Three sound recordings begin with round 0. For 8 s one comes at a tenth of real 
 In `overlap` it begins 70 s early, comes at a twentieth, and is two files that overlap by 0.3 s.
 With --control the first comes at half of real time, and the files do not overlap."""
 # Bug: 1920
-# Open: always
 # Cases: overlap
 import os
 import sys

@@ -5,7 +5,6 @@ A stream of half the feed's rate, or `twice` it, is dealt out over two addresses
 each second's first frame is invalid. In `slightly` a sound stream has 125 frames in each second, and the feed 128.
 It must be refused within three seconds. With --control it is a plain stream of half the rate."""
 # Bug: 1926
-# Open: always
 # Cases: twice, invalid, slightly
 import sys
 

@@ -4,7 +4,6 @@
 A digitiser marks the last 15% of each second invalid, as while a noise diode or a radar is on. All its frames come,
 with the right numbers: live, or in a `capture` or a `recording`. With --control the 15% lie amid the second."""
 # Bug: 1921
-# Open: always
 # Cases: capture, recording
 import socket
 import sys

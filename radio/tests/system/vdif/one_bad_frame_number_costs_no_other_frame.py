@@ -5,7 +5,6 @@ The third second of a recording counts on by one frame, as after a late pulse. I
 frame's number is wrong. `receive` logs all the rest of both, and so must `feed --vdif`. In `capture` a bit sticks for
 two packets near the end of two seconds in a row. With --control one such frame lies amid a second."""
 # Bug: 1927
-# Open: always
 # Cases: first, capture
 import sys
 
