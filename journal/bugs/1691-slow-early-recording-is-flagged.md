@@ -8,7 +8,7 @@
 
 **Fix.** Pace alone condemns no source. A clock counts as stuck only if its stamps also go back.
 
-**Cost.** [1546](1546-wrong-date-is-never-flagged.md) is open again: a stall is better than a loss.
+**Cost.** [1546](1546-wrong-date-is-never-flagged.md) came back, and [part of it remains](1963-wrong-date-stalls-a-late-run.md): a stall is better than a loss.
 
 **Test.** `radio/tests/system/attendant/slow_recording_that_begins_early_is_not_flagged.py`
 

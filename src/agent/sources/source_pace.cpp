@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kLongestLookBack = 30s;
 constexpr double kTolerance = 0.1;
 constexpr double kStepBackS = 0.25;
-constexpr double kAwaitedSeconds = 60;  // A recording may be played in real time, and begin this early.
+constexpr double kAwaitedSeconds = 60;       // A recording may be played in real time, and begin this early.
+constexpr double kWrongClockSeconds = 1500;  // Less than any error of date or time zone.
 
 }  // namespace
 
@@ -22,13 +23,14 @@ void SourcePace::note(std::int64_t round, Time now) {
   while (recent_.size() > 2 && recent_[1].time <= since) recent_.pop_front();
 }
 
-bool SourcePace::stays_behind(Round log_end, double rate) const {
+bool SourcePace::stays_behind(Round log_end, double rate, bool is_live) const {
   if (rate == 0 || recent_.size() < 2) return false;
   const auto seconds = [&](std::int64_t rounds) { return static_cast<double>(rounds) / rate; };
   const Mark& latest = recent_.back();
-  if (seconds(std::min(-first_->round, static_cast<std::int64_t>(log_end) - latest.round)) <= kAwaitedSeconds)
-    return false;
+  const double behind_s = seconds(std::min(-first_->round, static_cast<std::int64_t>(log_end) - latest.round));
+  if (behind_s <= kAwaitedSeconds) return false;
   const double pace = seconds(latest.round - recent_.front().round) / to_seconds(latest.time - recent_.front().time);
+  if (is_live && behind_s > kWrongClockSeconds && std::abs(pace - 1) < kTolerance) return true;
   // A recording may be read at any pace, and its files may overlap. Only a clock that is stuck goes round each second.
   int steps_back = 0;
   for (std::size_t i = 1; i < recent_.size(); ++i)

@@ -1,7 +1,7 @@
 // Judges whether a source that began before round 0 will ever come to the end of its log.
 //
 // A recording that begins early is worth waiting for, however fast it is read. A live stream whose date is too early
-// looks the same, unless its clock is stuck, so that its stamps go back.
+// looks the same, unless its clock is stuck, so that its stamps go back, or no recording can exist yet.
 #pragma once
 
 #include <deque>
@@ -15,7 +15,8 @@ class SourcePace {
  public:
   void note(std::int64_t round, Time now);
   // `rate` is the rounds that are sampled each second, or 0 if that is not known.
-  bool stays_behind(Round log_end, double rate) const;
+  // A run `is_live` if it was submitted by the time that its round 0 was sampled.
+  bool stays_behind(Round log_end, double rate, bool is_live = false) const;
 
  private:
   struct Mark {

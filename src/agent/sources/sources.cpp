@@ -70,6 +70,7 @@ void Sources::leave_room(std::uint64_t bytes) {
 
 void Sources::follow(const Graph& graph) {
   sampling_rate_ = graph.rate;
+  start_time_ = start_time_of(graph);
   std::vector<Job> wanted;
   for (LogId feed = 0; is_logging(plan_.state) && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
     const Source* source =
@@ -355,6 +356,13 @@ std::string Sources::complaint(const Job& job, const State& state, LogId feed) c
   return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
 }
 
+// Then no recording of it was finished when its sources were chosen.
+bool Sources::is_live() const {
+  const std::chrono::microseconds submitted(plan_.first_submitted_at != 0 ? plan_.first_submitted_at
+                                                                          : plan_.submitted_at);
+  return start_time_ && to_seconds(submitted - 1min) < static_cast<double>(*start_time_);
+}
+
 std::vector<SourceReport> Sources::report() const {
   const Time now = access_.loop.now();
   std::vector<SourceReport> reports;
@@ -384,7 +392,7 @@ std::vector<SourceReport> Sources::report() const {
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = state.process->is_at() || (state.pump && state.pump->is_catching_up());
       report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at) &&
-                              !state.pace.stays_behind(report.committed, sampling_rate_);
+                              !state.pace.stays_behind(report.committed, sampling_rate_, is_live());
       if (report.warmth != Warmth::unable) report.held = state.process->held();
       if (is_head(feed)) report.note = state.process->note();
       report.follows_a_receiver = state.follows_a_receiver && now - state.started_at < kWarmUp;

@@ -93,6 +93,7 @@ class Sources {
   void drop_outdated();
   void look();
   void start(const Job& job, State& state);
+  bool is_live() const;
   void watch(const Job& job, State& state);
   void watch_supply(LogId feed, State& state);
   void note_failure(const Job& job, State& state, std::string failure);
@@ -109,6 +110,7 @@ class Sources {
   std::set<LogId> unclaimed_spools_;  // An earlier agent left them, and no source has been started on them.
   std::uint64_t leaving_bytes_ = 0;
   std::uint64_t submission_ = 0;
+  std::optional<std::int64_t> start_time_;
   double sampling_rate_ = 0;      // In rounds. The run may have another.
   std::optional<Ticker> ticker_;  // While there are jobs.
 };

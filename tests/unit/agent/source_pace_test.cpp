@@ -8,13 +8,13 @@ namespace {
 constexpr double kRate = 500;
 
 // After ten seconds, of which the first also brought two that had gathered in its pipe.
-bool stays_behind(double first_s, double pace, double logged_s = 0) {
+bool stays_behind(double first_s, double pace, double logged_s = 0, bool is_live = false) {
   SourcePace source;
   for (int tick = 0; tick <= 50; ++tick) {
     const double at_s = first_s + (tick > 0 ? 2 : 0) + pace * tick / 5;
     source.note(static_cast<std::int64_t>(at_s * kRate), tick * 200ms);
   }
-  return source.stays_behind(static_cast<Round>(logged_s * kRate), kRate);
+  return source.stays_behind(static_cast<Round>(logged_s * kRate), kRate, is_live);
 }
 
 TEST(SourcePace, AStreamWhoseClockIsStuckAtAnEarlySecondStaysBehind) {
@@ -30,6 +30,12 @@ TEST(SourcePace, ARecordingIsWaitedForWhetherItIsReadFastOrSlowly) {
 TEST(SourcePace, SoIsOneThatIsPlayedInRealTimeFromNearTheStart) {
   EXPECT_FALSE(stays_behind(-50, 1));
   EXPECT_FALSE(stays_behind(-50, 1, 3600));
+}
+
+TEST(SourcePace, InALiveRunAStreamThatKeepsTimeHoursEarlyStaysBehindAndNoOther) {
+  for (const double first_s : {-3600, -86400}) EXPECT_TRUE(stays_behind(first_s, 1, 0, true));
+  for (const double pace : {0.01, 0.5, 1.2, 100.0}) EXPECT_FALSE(stays_behind(-86400, pace, 0, true)) << pace;
+  EXPECT_FALSE(stays_behind(-600, 1, 0, true));
 }
 
 }  // namespace
