@@ -50,8 +50,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                              prober_.say_yes(std::move(connection));
                            return;
                          }
-                         SnapshotServer* server = share_of(run) != nullptr ? share_of(run)->snapshots() : nullptr;
-                         if (server != nullptr) server->adopt(std::move(connection), first);
+                         if (RunShare* share = share_of(run)) share->adopt(std::move(connection), first);
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {

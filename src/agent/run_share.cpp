@@ -20,7 +20,14 @@ RunShare::Computed::Computed(RunShare& share)
       stretches(share.context_.loop, share.context_.disk, share.plan_.run, [&share] { share.run_nodes(); }),
       server(share.context_.loop, share.plan_.run, share.plan_.stride, checkpoints, stretches),
       replicator(share.context_.loop, share.context_.network, share.plan_, share.access_.self, checkpoints, stretches,
-                 share.room_, [&share] { share.run_nodes(); }) {}
+                 share.room_, [&share] { share.run_nodes(); }),
+      fingerprints(share.plan_, stretches) {}
+
+void RunShare::adopt(ConnectionPtr connection, const Message& first) {
+  if (!computed_) return;
+  if (first.type == KeepFingerprints::kType) return computed_->fingerprints.adopt(std::move(connection), first);
+  computed_->server.adopt(std::move(connection), first);
+}
 
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
   const bool has_forgotten = !computed_;
@@ -41,6 +48,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   plan_ = plan;
   graph_ = std::move(graph);
   logs_.follow_directory();
+  computed_->fingerprints.follow_plan();
   if (graph_) sources_.follow(*graph_);
   if (graph_) room_.follow(plan_, *graph_, access_.self, context_.disk.free_bytes());
   run_nodes();
@@ -102,6 +110,7 @@ void RunShare::pump() {
 }
 
 void RunShare::forget_beyond(const std::vector<Round>& rounds) {
+  if (computed_) computed_->fingerprints.forget();
   // A file that is half written cannot be judged, so it is removed, and must not be counted on afterwards.
   if (!has_checkpoint_beyond(rounds) && !computed_->checkpoints.is_writing() && !computed_->stretches.is_writing())
     return;

@@ -32,7 +32,7 @@ class RunShare {
   const Plan& plan() const { return plan_; }
   LogService& logs() { return logs_; }
   Sources& sources() { return sources_; }
-  SnapshotServer* snapshots() { return computed_ ? &computed_->server : nullptr; }
+  void adopt(ConnectionPtr connection, const Message& first);  // Of the checkpoint lane.
 
   // `graph` is null until it has been loaded. Throws Malformed if the plan does not follow from the last.
   void follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph);
@@ -63,6 +63,7 @@ class RunShare {
     StretchStore stretches;
     SnapshotServer server;
     SnapshotReplicator replicator;
+    FingerprintKeeper fingerprints;
   };
 
   bool has_checkpoint_beyond(const std::vector<Round>& rounds) const;

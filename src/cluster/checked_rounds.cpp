@@ -32,4 +32,27 @@ CheckedRounds rounds_to_check(const Directory& run, const Graph& graph) {
   return checked;
 }
 
+RoundSet rounds_away(const Directory& run, LogId log, std::span<const MachineId> forgotten) {
+  const auto is_away = [&](const Holder& holder) {
+    return !run.machines[holder.machine].up && std::ranges::count(forgotten, holder.machine) == 0;
+  };
+  RoundSet rounds;
+  for (const Segment& segment : run.logs[log].sealed) {
+    if (std::ranges::any_of(segment.holders, is_away)) rounds.add(segment.rounds);
+  }
+  return rounds;
+}
+
+RoundSet rounds_out_of_reach(const Directory& run, LogId log, std::span<const MachineId> forgotten) {
+  const LogLayout& layout = run.logs[log];
+  RoundSet rounds = rounds_away(run, log, forgotten);
+  for (const Segment& segment : layout.sealed) {
+    // While some are computed again, the holders that are up may have been added for those.
+    if (layout.recompute.empty() && run.any_up(segment.holders)) rounds.remove(segment.rounds);
+  }
+  if (layout.tail.state != TailState::idle && !run.any_up(layout.tail.ensemble.holders()))
+    rounds.add({layout.tail.first, kForever});
+  return rounds;
+}
+
 }  // namespace tidelock

@@ -14,4 +14,10 @@ std::vector<bool> follows_from_plugins(const Graph& graph);
 using CheckedRounds = std::map<LogId, RoundSet>;
 CheckedRounds rounds_to_check(const Directory& run, const Graph& graph);
 
+// The sealed rounds of a log that a machine which is away may yet bring back.
+RoundSet rounds_away(const Directory& run, LogId log, std::span<const MachineId> forgotten);
+
+// The rounds of an output that a cell which began now would run while their saved copies are away.
+RoundSet rounds_out_of_reach(const Directory& run, LogId log, std::span<const MachineId> forgotten);
+
 }  // namespace tidelock

@@ -99,11 +99,13 @@ std::vector<Round> Plan::first_cuts() const {
 RoundSet Plan::stretches_wanted() const {
   const auto first_from = [&](Round round) { return std::min((round + stride - 1) / stride, kUnfinished); };
   RoundSet wanted;
-  wanted.add({options.rerun ? 0 : kUnfinished, kForever});
+  wanted.add({options.rerun ? 0 : kUnfinished, kPartial});
   for (const LogLayout& log : logs) {
     wanted.add({first_from(log.trimmed), kUnfinished});
     for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
   }
+  const RoundSet whole = wanted;
+  for (const Rounds run : whole.runs()) wanted.add(partial_records(run));
   return wanted;
 }
 

@@ -59,10 +59,11 @@ struct RunReport {
   std::uint64_t history_bytes = 0;
   std::vector<Generation> sound_cells;  // In which those began that can go on.
   bool lacks_processes = false;
+  std::map<LogId, Rounds> unrecorded;  // A cell broke, since it could check these against nothing.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes, sound_cells, lacks_processes)
+            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

@@ -40,10 +40,9 @@ class FingerprintRing {
   // The node must be held within kMostRoundsInAStep of that round.
   std::uint32_t at(Round round) const { return ring_[round % ring_.size()]; }
 
-  // The beginning of that stretch's record, as far as the node has got.
-  std::vector<std::byte> begin_record(StretchId id) const {
-    Rounds rounds = known().within({stretches_.end_of(id - 1), stretches_.end_of(id)});
-    rounds.first = std::min(rounds.first, rounds.end);
+  // As many as it still has, of rounds that the node has run.
+  std::vector<std::uint32_t> last_of(Rounds rounds) const {
+    rounds.first = std::clamp(known().first, rounds.first, rounds.end);
     std::vector<std::uint32_t> sums(rounds.count());
     const std::size_t slot = rounds.first % ring_.size();
     const std::size_t before_wrap = std::min(sums.size(), ring_.size() - slot);
@@ -51,7 +50,15 @@ class FingerprintRing {
                       std::ranges::copy(ring_.subspan(slot, before_wrap), sums.begin()).out);
     // If this is the agent, the node may have gone on meanwhile.
     const Round sure = std::clamp(known().first, rounds.first, rounds.end);
-    return tidelock::begin_record({sure, rounds.end}, std::span(sums).subspan(sure - rounds.first));
+    sums.erase(sums.begin(), sums.begin() + std::ptrdiff_t(sure - rounds.first));
+    return sums;
+  }
+
+  // The beginning of that stretch's record, as far as the node has got.
+  std::vector<std::byte> begin_record(StretchId id) const {
+    const Rounds rounds = known().within({stretches_.end_of(id - 1), stretches_.end_of(id)});
+    const std::vector<std::uint32_t> sums = last_of({std::min(rounds.first, rounds.end), rounds.end});
+    return tidelock::begin_record({rounds.end - sums.size(), rounds.end}, sums);
   }
 
  private:

@@ -1,6 +1,5 @@
 #include "agent/cell/data_path.hpp"
 
-#include "cluster/checked_rounds.hpp"
 #include "link/trunk.hpp"
 
 namespace tidelock {
@@ -18,14 +17,13 @@ const Plan* lender_of(const LogLayout& log, const Plan& plan, const Lenders& len
 }
 
 DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders,
-                   Wiring wiring, ReplayChecks& checks, const Listener& listener)
+                   Wiring wiring, FingerprintSenders& senders, ReplayChecks& checks, const Listener& listener)
     : host_(host),
       wiring_(std::move(wiring)),
       region_(host.make_region(wiring_.region_bytes, wiring_.scheduler.cores > 0)) {
   wiring_.prepare(*region_);
   if (wiring_.scheduler.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
   const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
-  const std::vector<bool> may_differ = follows_from_plugins(graph);
   for (const auto& [log, placed] : wiring_.logs) {
     const Ring ring(*region_, placed.ring);
     if (plan.logs[log].borrowed) {
@@ -33,9 +31,9 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
     } else if (graph.is_feed(log)) {
       feeds_.try_emplace(log, access, log, region_, placed.ring, plan.last_round());
     } else {
-      outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, may_differ[graph.log(log).node],
-                            checks.contains(log) ? &checks.at(log) : nullptr,
-                            std::bind_front(listener.on_refused, log));
+      outputs_.emplace_back(
+          access, log, ring, kOutputMemoryBytes / outputs, senders.contains(log) ? &senders.at(log) : nullptr,
+          checks.contains(log) ? &checks.at(log) : nullptr, std::bind_front(listener.on_refused, log));
     }
   }
   wiring_.relay.region = region_;

@@ -6,6 +6,7 @@
 #include "agent/cell/pumps.hpp"
 #include "agent/cell/replay_check.hpp"
 #include "agent/cell/wiring.hpp"
+#include "agent/snapshots/fingerprint_copies.hpp"
 #include "cluster/report.hpp"
 #include "node/host.hpp"
 
@@ -22,7 +23,7 @@ class DataPath {
     std::function<void(LogId, Round)> on_difference;
   };
   DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders, Wiring wiring,
-           ReplayChecks& checks, const Listener& listener);
+           FingerprintSenders& senders, ReplayChecks& checks, const Listener& listener);
   ~DataPath();
 
   bool is_in(const Plan& plan) const {

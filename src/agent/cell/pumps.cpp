@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "agent/cell/replay_check.hpp"
+#include "agent/snapshots/fingerprint_copies.hpp"
 #include "core/bulk_copy.hpp"
 
 namespace tidelock {
@@ -91,12 +92,14 @@ void FeedPump::pump() {
   frames_.top_up();
 }
 
-OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, bool may_differ,
+OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, FingerprintSender* sender,
                        ReplayCheck* check, std::function<void(const Refused&)> on_refused)
     : ring_(ring),
       end_(access.directory.ended() ? access.directory.logs[log].owed_end : kForever),
+      sender_(sender),
       check_(check),
-      writer_(access, log, ring.read(), window_bytes, {.unchecked = may_differ ? unchecked_by(check) : RoundSet{}}) {
+      writer_(access, log, ring.read(), window_bytes,
+              {.unchecked = sender != nullptr ? unchecked_by(check) : RoundSet{}}) {
   writer_.on_acked = [this](const Acked&) { pump(); };
   writer_.on_refused = std::move(on_refused);
 }
@@ -111,6 +114,7 @@ void OutputPump::pump() {
     }
     const Round count = std::min(end - writer_.end(), writer_.room());
     if (count == 0) return;
+    if (sender_ != nullptr) sender_->send({writer_.end(), writer_.end() + count});
     writer_.push(Buffer::build(count * frame_bytes, [&](std::span<std::byte> frames) {
       for (Round i = 0; i < count; ++i)
         std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);

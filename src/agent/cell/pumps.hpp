@@ -9,6 +9,7 @@
 
 namespace tidelock {
 
+class FingerprintSender;
 class ReplayCheck;
 
 // Reads a log ahead of its user, so that a trip to the log is never between a node and its next frame.
@@ -58,9 +59,10 @@ class FeedPump {
 
 class OutputPump {
  public:
-  // If its frames `may_differ` from the first time's, they replace only the rounds of `check`, which may be null.
-  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, bool may_differ, ReplayCheck* check,
-             std::function<void(const Refused&)> on_refused);
+  // It has a `sender` if its frames may differ from the first time's. They then replace only the rounds of `check`.
+  // Either may be null.
+  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, FingerprintSender* sender,
+             ReplayCheck* check, std::function<void(const Refused&)> on_refused);
   void pump();
 
  private:
@@ -68,6 +70,7 @@ class OutputPump {
 
   Ring ring_;
   Round end_;  // An output of a run that has ended gets only what it is owed.
+  FingerprintSender* sender_;
   ReplayCheck* check_;
   LogWriter writer_;
 };

@@ -22,6 +22,14 @@ void add(ReplayCheck::Prints& all, Round round, std::uint32_t fingerprint) {
   (before != all.end() ? before->second : all[round]).push_back(fingerprint);
 }
 
+std::map<MachineId, RoundSet> records_by_machine(const std::vector<Shelf>& shelves, NodeId node) {
+  std::map<MachineId, RoundSet> records;
+  for (const Shelf& shelf : shelves) {
+    if (std::ranges::binary_search(shelf.nodes, node)) records[shelf.machine].add(shelf.stretches);
+  }
+  return records;
+}
+
 }  // namespace
 
 ReplayCheck::ReplayCheck(Loop& loop, Network& network, const Plan& plan, Subject subject,
@@ -30,14 +38,11 @@ ReplayCheck::ReplayCheck(Loop& loop, Network& network, const Plan& plan, Subject
       subject_(std::move(subject)),
       sealed_end_(plan.logs[subject_.log].tail.first),
       end_(plan.ended() ? plan.logs[subject_.log].owed_end : plan.end_of(subject_.node)),
-      shelves_(shelves),
+      unread_(records_by_machine(shelves, subject_.node)),
       trials_(trials),
       listener_(std::move(listener)),
       fetches_(loop, network, plan, std::bind_front(&ReplayCheck::take, this)) {
   std::erase_if(trials_, [&](const auto& prints) { return !subject_.rounds.overlaps(rounds_of(prints)); });
-  for (const Shelf& shelf : shelves) {
-    if (std::ranges::binary_search(shelf.nodes, subject_.node)) unread_.add(shelf.stretches);
-  }
 }
 
 Round ReplayCheck::examine(Rounds written) {
@@ -49,6 +54,7 @@ Round ReplayCheck::examine(Rounds written) {
     const Verdict verdict = judge(next_);
     if (verdict == Verdict::same) continue;
     if (verdict == Verdict::different) is_over_ = true, listener_.on_difference(next_);
+    if (verdict == Verdict::unrecorded) give_up_soon();
     if (verdict != Verdict::unknown) break;
     if (!is_trial() && written.first < next_) break;  // What has passed goes to the log first.
     if (!is_trial()) begin_trial();
@@ -58,50 +64,84 @@ Round ReplayCheck::examine(Rounds written) {
 }
 
 ReplayCheck::Verdict ReplayCheck::judge(Round round) {
-  std::optional<std::uint32_t> earlier = find(recorded_, round);
-  // A run that ended within the stretch has left an unfinished record.
-  while (!earlier) {
-    const StretchId own = subject_.stretches.containing(round);
-    const StretchId id = unread_.covers({own, own + 1}) ? own : unread_.next(kUnfinished);
-    if (id == kForever) break;
-    if (is_asking_ || ask_for(id)) return Verdict::awaited;
-    unread_.remove({id, id + 1});
+  const StretchId own = subject_.stretches.containing(round);
+  if (is_reading({own, own + 1}) || is_reading(partial_records({own, own + 1})) || is_reading({kUnfinished, kPartial}))
+    return Verdict::awaited;
+  const std::uint32_t fingerprint = subject_.fingerprint(round);
+  bool is_recorded = false;
+  for (const StretchRecord& record : records_) {
+    if (!record.rounds.contains(round)) continue;
+    if (record.fingerprint(round) != fingerprint) return Verdict::different;
+    is_recorded = true;
   }
-  if (!earlier) earlier = find(trials_, round);
-  if (earlier) return *earlier == subject_.fingerprint(round) ? Verdict::same : Verdict::different;
+  if (is_recorded) return Verdict::same;
+  if (subject_.away.covers({round, round + 1})) return Verdict::unrecorded;
+  if (const auto tried = find(trials_, round)) return *tried == fingerprint ? Verdict::same : Verdict::different;
   const auto has_tried_the_tail = [&](const auto& prints) {
     return rounds_of(prints).end > sealed_end_ && rounds_of(prints).end <= round;
   };
   return !is_trial() && std::ranges::any_of(trials_, has_tried_the_tail) ? Verdict::same : Verdict::unknown;
 }
 
-// False if no machine has it any more.
-bool ReplayCheck::ask_for(StretchId id) {
-  std::vector<MachineId> holders;
-  for (const Shelf& shelf : shelves_) {
-    if (shelf.has(id, subject_.node)) holders.push_back(shelf.machine);
-  }
-  is_asking_ = !holders.empty();
-  if (is_asking_) fetches_.want({{record_key(id), holders[failed_fetches_ % holders.size()], {subject_.node}}});
-  return is_asking_;
+// Asks for the next of those records, unless all have been read.
+bool ReplayCheck::is_reading(Rounds ids) {
+  const auto holder = std::ranges::find_if(unread_, [&](const auto& each) { return each.second.overlaps(ids); });
+  if (holder == unread_.end()) return false;
+  if (!std::exchange(is_asking_, true))
+    fetches_.want({{record_key(holder->second.next(ids.first)), holder->first, {subject_.node}}});
+  return true;
 }
 
 // After a failure it asks again only with the next shelves.
 void ReplayCheck::take(const SnapshotOrder& order, const std::optional<std::vector<Snapshot>>& records) {
-  if (!records || records->empty() || records->front().cut != order.cut) return void(++failed_fetches_);
+  if (!records || records->empty() || records->front().cut != order.cut) return;
   const StretchRecord record = open_record(records->front());
-  std::erase_if(recorded_, [&](const auto& prints) { return rounds_of(prints).end <= next_; });
-  std::vector<std::uint32_t>& prints = recorded_[record.rounds.first];
-  while (prints.size() < record.rounds.count())
-    prints.push_back(record.fingerprint(record.rounds.first + prints.size()));
-  unread_.remove({stretch_of(order.cut), stretch_of(order.cut) + 1});
+  std::erase_if(records_, [&](const StretchRecord& each) { return each.rounds.end <= next_; });
+  records_.push_back({record.rounds, Buffer::copy_of(record.fingerprints.view())});
+  const Rounds id{stretch_of(order.cut), stretch_of(order.cut) + 1};
+  const bool is_partial = id.first >= kPartial;  // Then its copies are all alike.
+  if (is_partial) partials_read_.add(id);
+  for (auto& [machine, ids] : unread_) {
+    if (is_partial || machine == order.source) ids.remove(id);
+  }
   is_asking_ = false;
   loop_.post(life_.guard(listener_.on_record));
 }
 
-void ReplayCheck::note_shelves(std::vector<Shelf> shelves) {
-  shelves_ = std::move(shelves);
-  if (std::exchange(is_asking_, false)) listener_.on_record();
+// The last cell's partial records come only once it is over. This one's have only rounds that it has let pass.
+void ReplayCheck::note_shelves(const std::vector<Shelf>& shelves) {
+  auto before = std::exchange(unread_, records_by_machine(shelves, subject_.node));
+  for (auto& [machine, ids] : unread_) {
+    before[machine].add(partials_read_.missing({kPartial, kForever}));
+    ids = ids.within(before[machine]);
+  }
+  if (std::exchange(is_asking_, false) || stuck_at_ == next_) listener_.on_record();
+}
+
+Rounds ReplayCheck::unrecorded_from(Round round) const {
+  const StretchId next = subject_.stretches.containing(round) + 1;
+  const StretchId last = subject_.stretches.containing(sealed_end_);
+  StretchId recorded = last + 1;
+  for (const auto& [machine, ids] : unread_) {
+    const StretchId partial = ids.next(partial_records({next, last}).first);
+    recorded = std::min({recorded, ids.next(next), partial == kForever ? kForever : stretch_of_partial(partial)});
+  }
+  Round end = std::min(sealed_end_, subject_.stretches.end_of(recorded - 1));
+  for (const StretchRecord& record : records_) {
+    if (record.rounds.first > round) end = std::min(end, record.rounds.first);
+  }
+  return {round, end};
+}
+
+// A partial record may be on its way to a disk, and what has passed is on its way to the log.
+void ReplayCheck::give_up_soon() {
+  if (std::exchange(stuck_at_, next_) == next_) return;
+  loop_.after(kTrialPeriod, life_.guard([this, round = next_] {
+    if (next_ != round || is_over_) return;
+    if (judge(round) != Verdict::unrecorded) return stuck_at_.reset();
+    is_over_ = true;
+    listener_.on_unrecorded(unrecorded_from(round));
+  }));
 }
 
 void ReplayCheck::begin_trial() {

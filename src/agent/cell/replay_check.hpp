@@ -1,8 +1,8 @@
 // Lets a frame take the place of a saved one only if an earlier execution left the same fingerprint for its round.
 //
-// That is the first execution wherever the node's records have the round. They may not: a record can be lost, and a
-// node that moves forgets the beginning of its stretch. Those rounds are first run as a trial, whose frames are thrown
-// away. The graph then starts again, in new processes, and is compared with the trial.
+// It is compared with every record that has the round, on every machine, since a later execution may have left some.
+// If there is none, a round that an absent machine may bring back is left to that. Others are first run as a trial,
+// whose frames are thrown away. The graph then starts again, in new processes, and is compared with the trial.
 // journal/bugs/1460-erased-output-returns-with-other-bytes.md has the reasons.
 #pragma once
 
@@ -19,12 +19,14 @@ class ReplayCheck {
     NodeId node = 0;
     Stretches stretches;
     RoundSet rounds;
+    RoundSet away;                                    // No trial will do for these.
     std::function<std::uint32_t(Round)> fingerprint;  // Of a round whose frame is still in the output's ring.
   };
   struct Listener {
     Task on_record;  // It can go on.
     std::function<void(Round)> on_difference;
     Task on_trial_over;
+    std::function<void(Rounds)> on_unrecorded;  // The first of them is `away`, so it cannot go on.
   };
 
   // `shelves` must be from before the cell began, or it might be compared with itself. `trials` outlive the cell.
@@ -35,13 +37,15 @@ class ReplayCheck {
   // Those are in the ring. Gives the end of the ones that may leave it: for the log, unless this is a trial.
   Round examine(Rounds written);
   bool is_trial() const { return trial_first_.has_value(); }
-  void note_shelves(std::vector<Shelf> shelves);  // Call it again and again.
+  void note_shelves(const std::vector<Shelf>& shelves);  // Call it again and again.
 
  private:
-  enum class Verdict : std::uint8_t { same, different, unknown, awaited };
+  enum class Verdict : std::uint8_t { same, different, unknown, awaited, unrecorded };
 
   Verdict judge(Round round);
-  bool ask_for(StretchId id);
+  bool is_reading(Rounds ids);
+  Rounds unrecorded_from(Round round) const;
+  void give_up_soon();
   void take(const SnapshotOrder& order, const std::optional<std::vector<Snapshot>>& records);
   void begin_trial();
   void watch_trial();
@@ -51,16 +55,16 @@ class ReplayCheck {
   Subject subject_;
   Round sealed_end_;  // Later rounds are an abandoned tail's.
   Round end_;
-  std::vector<Shelf> shelves_;
-  RoundSet unread_;  // Stretches of which there was a record.
-  Prints recorded_;
+  std::map<MachineId, RoundSet> unread_;  // The node's records.
+  RoundSet partials_read_;
+  std::vector<StretchRecord> records_;  // Without their snapshots.
   Prints& trials_;
   Listener listener_;
   Round next_ = 0;
   std::optional<Round> trial_first_;
   bool is_over_ = false;
   bool is_asking_ = false;
-  std::size_t failed_fetches_ = 0;
+  std::optional<Round> stuck_at_;
   SnapshotFetches fetches_;
   Lifetime life_;
 };

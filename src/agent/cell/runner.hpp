@@ -49,7 +49,11 @@ class Runner {
   // It is remembered from when its processes are started until the generation after its end.
   struct Cell {
     std::map<PartId, std::vector<NodeId>> nodes;
+    // These four are of the outputs that follow from plugins.
+    FingerprintSenders senders;
     ReplayChecks checks;
+    std::map<LogId, RoundSet> uncompared;  // What it makes of these rounds is no evidence of what was saved.
+    std::map<LogId, Rounds> unrecorded;
     std::unique_ptr<DataPath> path;  // While it runs.
     Generation last = 0;             // That it began in, or went on into.
     bool broken = false;
@@ -67,6 +71,7 @@ class Runner {
   void keep_schedule(Duration age, Incarnation coordinator);
   bool has_lenders() const;
   void record(const Snapshot& record);
+  Snapshot as_evidence(const Cell& cell, const Snapshot& record) const;
   void record_the_end();
   void go_on_auditing(const RunDirective& directive);
   void report_audit(RunReport& report) const;
@@ -93,6 +98,7 @@ class Runner {
   Findings findings_;
   std::optional<Auditor> auditor_;             // For each generation of an audit.
   std::optional<std::vector<Shelf>> shelves_;  // Of the last directive.
+  std::vector<MachineId> forgotten_;           // Likewise.
   std::map<LogId, ReplayCheck::Prints> trials_;
   bool has_end_to_record_ = false;
   Generation entered_ = 0;  // The last whose plan it has acted on,

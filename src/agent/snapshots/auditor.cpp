@@ -24,11 +24,12 @@ void Auditor::add(const Snapshot& record, bool finished) {
 // If the stretch has no record, the source may have ended in it. Each try that fails moves on to another holder.
 std::optional<SnapshotOrder> Auditor::locate(Key key, const std::vector<Shelf>& shelves) const {
   const auto [stretch, node] = key;
-  StretchId last = 0;
+  StretchId end = kUnfinished + 1;
   for (const Shelf& shelf : shelves) {
-    if (std::ranges::binary_search(shelf.nodes, node)) last = std::max(last, shelf.stretches.end() - 1);
+    if (std::ranges::binary_search(shelf.nodes, node))
+      end = std::max(end, shelf.stretches.within(Rounds{0, kPartial}).end());
   }
-  for (const StretchId id : {stretch, std::max(last, kUnfinished)}) {
+  for (const StretchId id : {stretch, end - 1}) {
     std::vector<MachineId> holders;
     for (const Shelf& shelf : shelves) {
       if (shelf.has(id, node)) holders.insert(shelf.machine == self_ ? holders.begin() : holders.end(), shelf.machine);

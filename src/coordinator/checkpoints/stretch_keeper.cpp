@@ -1,12 +1,29 @@
 #include "coordinator/checkpoints/stretch_keeper.hpp"
 
 #include "cluster/checked_rounds.hpp"
+#include "graph/cut.hpp"
 #include "log/coverage.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr std::size_t kMendedAtOnce = 8;  // Of one node's records.
+
+// Notes, by machine, the records of the rounds that it holds of that output.
+void add_holders(std::map<MachineId, RoundSet>& holders, const LogLayout& log, Stretches stretches) {
+  const auto add = [&](const Segment& segment) {
+    const Rounds ids{stretches.containing(segment.rounds.first),
+                     std::min(stretches.containing(segment.rounds.end - 1) + 1, kUnfinished)};
+    for (const Holder& holder : segment.holders) {
+      RoundSet& records = holders[holder.machine];
+      records.add(ids);
+      records.add(partial_records(ids));
+      if (segment.rounds.end >= log.tail.first) records.add({kUnfinished, kPartial});
+    }
+  };
+  std::ranges::for_each(log.sealed, add);
+  if (log.tail.state != TailState::idle) add(log.tail.as_segment());
+}
 
 }  // namespace
 
@@ -21,10 +38,11 @@ void StretchKeeper::update(const Plan& plan, const Graph& graph, const RunReport
     for (const StoredStretches& stored : reports.latest(id)->stretches) stock.shelves.push_back({stored, id});
     if (reports.is_leaving(id)) stock.leaving.insert(id);
   }
-  if (may_differ_.empty()) may_differ_ = follows_from_plugins(graph);
+  if (may_differ_.empty())
+    std::tie(may_differ_, offsets_) = std::pair(follows_from_plugins(graph), cut_shape(graph).offset);
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
     if (const NodeId node = graph.log(log).node; may_differ_[node])
-      std::ranges::copy(plan.logs[log].tail.ensemble.machines(), std::back_inserter(stock.output_holders[node]));
+      add_holders(stock.output_holders[node], plan.logs[log], {plan.stride, offsets_[node]});
   }
   if (stock == stock_) return;
   stock_ = std::move(stock);
@@ -61,6 +79,22 @@ void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves
   // The oldest first: if the run is being trimmed, those are the ones that are pinned.
   StretchId id = exposed.next(0);
   for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = exposed.next(id + 1)) order(id, node, shelves);
+  const RoundSet beside = exposed.missing(only_beside_output(node, shelves));
+  id = beside.next(0);
+  for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = beside.next(id + 1)) order(id, node, shelves);
+}
+
+// A log's repair may choose the very machine that was given the record since it had none of the log.
+RoundSet StretchKeeper::only_beside_output(NodeId node, const std::vector<const Shelf*>& shelves) const {
+  if (!stock_.output_holders.contains(node)) return {};
+  const std::map<MachineId, RoundSet>& holders = stock_.output_holders.at(node);
+  RoundSet ids = found_[node].within(stock_.wanted);
+  for (const Shelf* shelf : shelves) {
+    if (stock_.leaving.contains(shelf->machine)) continue;
+    const auto held = holders.find(shelf->machine);
+    ids.remove(held == holders.end() ? shelf->stretches : held->second.missing(shelf->stretches));
+  }
+  return ids;
 }
 
 // One more machine is to fetch it.
@@ -76,8 +110,14 @@ void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const She
   const auto keeper_but = [&](std::span<const MachineId> others) {
     return stock_.keepers.next(stock_.placement[node], staying, others, stock_.enough, Keepers::Disk::roomy);
   };
-  MachineId keeper = stock_.output_holders.contains(node) ? keeper_but(stock_.output_holders.at(node)) : kNoMachine;
-  if (keeper == kNoMachine) keeper = keeper_but({});
+  std::vector<MachineId> with_output;
+  if (const auto found = stock_.output_holders.find(node); found != stock_.output_holders.end()) {
+    for (const auto& [machine, ids] : found->second) {
+      if (ids.covers({id, id + 1})) with_output.push_back(machine);
+    }
+  }
+  MachineId keeper = keeper_but(with_output);
+  if (keeper == kNoMachine && exposed_[node].covers({id, id + 1})) keeper = keeper_but({});
   if (keeper != kNoMachine) orders_[{keeper, id, source}].push_back(node);
 }
 

@@ -20,7 +20,6 @@ class StretchKeeper {
   const RoundSet& safe() const { return safe_; }
   const std::vector<Shelf>& shelves() const { return stock_.shelves; }
   bool has_records(NodeId node, Rounds stretches) const;  // Of those that are wanted, on any machine that is up.
-  const RoundSet& records_of(NodeId node) const { return found_.at(node); }
   std::vector<Shelf> shelves_of(const std::vector<NodeId>& nodes) const;
 
   // Whether some record has too few copies, and there is room for another.
@@ -38,15 +37,17 @@ class StretchKeeper {
     RoundSet wanted;
     std::size_t enough = 0;
     bool all_in = false;
-    // Of the nodes that follow from plugins. Their records are needed just when those machines are gone.
-    std::map<NodeId, std::vector<MachineId>> output_holders;
+    // Of the nodes that follow from plugins. By machine, the records that are needed just when it is gone.
+    std::map<NodeId, std::map<MachineId, RoundSet>> output_holders;
     bool operator==(const Stock&) const = default;
   };
   void assess(NodeId node, const std::vector<const Shelf*>& shelves);
+  RoundSet only_beside_output(NodeId node, const std::vector<const Shelf*>& shelves) const;
   void order(StretchId id, NodeId node, const std::vector<const Shelf*>& shelves);
 
   Stock stock_;
   std::vector<bool> may_differ_;  // By node.
+  std::vector<Round> offsets_;    // Likewise.
   RoundSet complete_;
   RoundSet safe_;
   std::vector<RoundSet> found_;    // By node: the records that there are,

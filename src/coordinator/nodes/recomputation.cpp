@@ -63,39 +63,6 @@ Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, con
   return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
 
-// The rounds of which a machine that is up surely has the first fingerprints. A node that moves or is restarted may
-// forget the beginning of its stretch, and no report says which records are short.
-RoundSet recorded_rounds(const Plan& plan, const Recomputation::Facts& facts, NodeId node) {
-  if (facts.progress.processes[node] != 1 || plan.moved_in.contains(node)) return {};
-  const Stretches stretches{plan.stride, facts.cuts.shape().offset[node]};
-  const RoundSet& found = facts.stretches.records_of(node);
-  RoundSet rounds;
-  for (const Rounds run : found.runs()) {
-    if (run.end < kUnfinished) rounds.add({stretches.end_of(run.first - 1), stretches.end_of(run.end - 1)});
-  }
-  Round reached = facts.progress.furthest[node];
-  for (const std::uint32_t output : facts.graph.nodes[node].outputs)
-    reached = std::max(reached, facts.progress.committed(facts.graph.log_of_output(output)));
-  if (found.end() > kUnfinished) rounds.add({stretches.end_of(stretches.containing(reached) - 1), kForever});
-  return rounds;
-}
-
-// A user's stage may give other bytes the second time. Where the records are away too, only the saved bytes could show
-// that for sure, and the new copies would take their place for good.
-RoundSet awaited_originals(const Plan& plan, const Recomputation::Facts& facts, const RunReports& reports, LogId log) {
-  const auto is_away = [&](const Holder& holder) {
-    return !plan.machines[holder.machine].up && reports.cluster().standing(holder.machine) != Standing::forgotten;
-  };
-  RoundSet awaited;
-  for (const Segment& segment : plan.logs[log].sealed) {
-    if (std::ranges::any_of(segment.holders, is_away)) awaited.add(segment.rounds);
-  }
-  awaited.remove(plan.logs[log].recompute);  // Every holder has been seen to lack those.
-  const NodeId node = facts.graph.log(log).node;
-  if (awaited.empty() || !follows_from_plugins(facts.graph)[node]) return {};
-  return recorded_rounds(plan, facts, node).missing(awaited);
-}
-
 // The plan has only the words of a failure, as node/audit.hpp and agent/cell/runner.cpp put it.
 bool gives_other_bytes(const Plan& plan) {
   return plan.failed() && plan.failure.find(" is not deterministic") != std::string::npos;
@@ -135,6 +102,7 @@ bool feeds_are_known(const Plan& plan) {
 }  // namespace
 
 void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& facts) {
+  note_unrecorded(plan, reports);
   if (!reports.all_in() || reports.calling_roll()) return;
   const Progress& progress = facts.progress;
   const CutKeeper& cuts = facts.cuts;
@@ -150,7 +118,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
     LogLayout& layout = plan.logs[log];
     RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
-    if (!missing.empty()) missing.remove(awaited_originals(plan, facts, reports, log));
+    if (!missing.empty() && unrecorded_.contains(log))
+      missing.remove(rounds_away(plan, log, forgotten_machines(reports.cluster())).within(unrecorded_.at(log)));
     if (missing.empty()) missing_since_.erase(log);
     if (missing.empty() && layout.recompute.empty() && layout.owed_end == 0 && !layout.catching_up()) continue;
 
@@ -197,6 +166,15 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
   if (outdated_ == plan.generation && recomputes(plan) && mends(plan) && loop_.now() >= restart_at_) plan.halt();
 }
 
+// A machine that comes back may bring their records.
+void Recomputation::note_unrecorded(const Plan& plan, const RunReports& reports) {
+  if (std::exchange(alive_, reports.alive()) < reports.alive()) unrecorded_.clear();
+  for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
+    const RunReport* report = reports.latest(plan.placement[graph_->log(log).node]);
+    if (report != nullptr && report->unrecorded.contains(log)) unrecorded_[log].add(report->unrecorded.at(log));
+  }
+}
+
 void Recomputation::take_turns(Plan& plan, const RunReports& reports, const Facts& facts) {
   Round missing = 0;
   for (const LogLayout& log : plan.logs) missing += log.recompute.count();
@@ -208,6 +186,14 @@ void Recomputation::take_turns(Plan& plan, const RunReports& reports, const Fact
 bool Recomputation::may_replay(const Plan& plan) const {
   if (!plan.failed()) return true;
   return !has_failed_ && plan.options.is_original() && !gives_other_bytes(plan);
+}
+
+std::vector<MachineId> forgotten_machines(const ClusterRecord& cluster) {
+  std::vector<MachineId> forgotten;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (cluster.standing(id) == Standing::forgotten) forgotten.push_back(id);
+  }
+  return forgotten;
 }
 
 bool recomputes(const Plan& plan) {

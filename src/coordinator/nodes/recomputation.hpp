@@ -8,12 +8,12 @@
 #pragma once
 
 #include "coordinator/checkpoints/cut_keeper.hpp"
-#include "coordinator/checkpoints/stretch_keeper.hpp"
 #include "coordinator/nodes/mending_turns.hpp"
 
 namespace tidelock {
 
 bool recomputes(const Plan& plan);
+std::vector<MachineId> forgotten_machines(const ClusterRecord& cluster);
 
 class Recomputation {
  public:
@@ -21,7 +21,6 @@ class Recomputation {
     const Graph& graph;
     const Progress& progress;
     const CutKeeper& cuts;
-    const StretchKeeper& stretches;
     std::optional<Duration> schedule_age;
   };
 
@@ -35,6 +34,7 @@ class Recomputation {
   void note_failed_replay() { has_failed_ = true; }
 
  private:
+  void note_unrecorded(const Plan& plan, const RunReports& reports);
   void take_turns(Plan& plan, const RunReports& reports, const Facts& facts);
   RoundSet overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports, Round from);
 
@@ -47,6 +47,9 @@ class Recomputation {
   MendingTurns turns_;
   Time restart_at_{};
   std::map<LogId, Time> shorten_at_;
+  // Of output that follows from a plugin. Only the saved bytes could show that these come out the same.
+  std::map<LogId, RoundSet> unrecorded_;
+  std::size_t alive_ = 0;  // Machines, at the last step.
   bool has_failed_ = false;
 };
 

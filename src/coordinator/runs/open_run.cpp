@@ -202,6 +202,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
     if (plan.placement[node] == machine) nodes.push_back(node);
   }
   directive.shelves = records->shelves_of(nodes);
+  if (!plan.is_audit()) directive.forgotten = forgotten_machines(reports.cluster());
   return directive;
 }
 

@@ -101,7 +101,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
   if (plan.generation != generation) note_compared(plan, progress_);
   if (!plan.unproven || may_be_mended(plan, *graph_, reports))
-    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, stretches_, schedule_age});
+    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, schedule_age});
   if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() || plan.unproven ? reports.all_in()

@@ -44,6 +44,17 @@ struct PluginsOutput : SmallRun {
     world.run_for(100ms);
     ASSERT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
   }
+  // In the middle of a stretch.
+  void move_the_node() {
+    SimMachine& home = machine(cluster.plan().placement[kMixer]);
+    home.computer().cut_power();
+    world.run_for(10s);
+    trickle({2000, 3000});
+    home.start();
+    world.run_for(20s);
+    saved = read(kOutput);
+    ASSERT_EQ(saved.size(), (kEnd + 1000) * kFrameBytes);
+  }
   void stop() {
     cluster.ask({.verb = Verb::stop}, 1s);
     world.run_for(3s);
@@ -137,10 +148,17 @@ TEST_P(SoundPlugin, ErasedOutputComesBackWithoutRecords) {
   expect_mended();
 }
 
-// For a run whose node has moved, see tests/system/logs/sound_plugins_output_does_not_wait_for_its_holders.py.
-TEST_F(PluginsOutput, OutputDoesNotWaitForHoldersThatAreAway) {
+TEST_P(SoundPlugin, OutputDoesNotWaitForHoldersThatAreAway) {
   observe(7);
-  stop();
+  if (GetParam()) stop();
+  switch_holders_off();
+  expect_mended();
+}
+
+TEST_P(SoundPlugin, NorDoesItIfItsNodeHasMoved) {
+  observe(7);
+  move_the_node();
+  if (GetParam()) stop();
   switch_holders_off();
   expect_mended();
 }
@@ -173,6 +191,65 @@ TEST_F(PluginsOutput, ItWaitsForHoldersIfTheRecordsAreAwayToo) {
   start_all();
   world.run_for(10s);
   expect_mended();
+}
+
+// The stage agrees with itself from then on, as one does whose bytes depend on its machine.
+struct OddRoundOfTheLastStretch : OneOddRound {};
+
+TEST_P(OddRoundOfTheLastStretch, IsCaughtThoughItsNodeAndHoldersAreWiped) {
+  observe(7);
+  differ_in(GetParam());
+  for (const Holder& holder : Segment(log(kOutput).segment_of(0)).holders) {
+    machine(holder.machine).computer().cut_power();
+    machine(holder.machine).computer().drive().restore({});
+  }
+  start_all();
+  world.run_for(15s);
+  expect_caught(GetParam());
+}
+
+TEST_P(OddRoundOfTheLastStretch, IsCaughtThoughItsNodeHasMoved) {
+  observe(7);
+  move_the_node();
+  stop();
+  differ_in(GetParam());
+  erase_output(false);
+  expect_caught(GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(PluginsOutput, OddRoundOfTheLastStretch, testing::Values(1850, PluginsOutput::kEnd - 1));
+
+TEST_F(PluginsOutput, RoundsSavedUnseenAreComparedWithTheFirstTime) {
+  save_unseen();
+  differ_in(kEnd + 5);
+  switch_holders_off();
+  EXPECT_THAT(read(kOutput, {kEnd, kEnd + 10}), Not(HasSubstr("#")));
+  expect_caught(kEnd + 5);
+}
+
+// The run goes on, and passes those rounds on its way. What it makes of them then must not vouch for a later replay.
+TEST_F(PluginsOutput, OnlyRoundsWithNoFingerprintWaitForTheirHolders) {
+  observe(9);
+  const std::vector<Holder> holders = log(kOutput).segment_of(0).holders;
+  differ_in(kEnd - 1);
+  cut_all_power();
+  start_all();
+  for (const Holder& holder : holders) machine(holder.machine).computer().cut_power();
+  world.run_for(20s);
+  trickle({2000, 3000});
+  SimMachine& other = member(kOutput, 2);
+  other.computer().cut_power();
+  world.run_for(2s);
+  other.start();
+  world.run_for(20s);
+  EXPECT_TRUE(read(kOutput, {0, 1824}) == saved.substr(0, 1824 * kFrameBytes));
+  EXPECT_THAT(read(kOutput, {kEnd - 1, kEnd}), Not(HasSubstr("#")));
+  const Generation generation = cluster.plan().generation;
+  world.run_for(20s);
+  EXPECT_EQ(cluster.plan().generation, generation);
+  start_all();
+  world.run_for(10s);
+  EXPECT_TRUE(read(kOutput).starts_with(saved));
 }
 
 TEST_F(PluginsOutput, TheLastRoundsOfAnAbandonedTailAreCheckedToo) {

@@ -3,9 +3,8 @@
 
 A live run has a sound plugin. The machines that hold its output go off, of seven, and so its node moves.
 
-Right: its first rounds can be read again. Seen: they wait for a holder."""
+Right: its first rounds can be read again."""
 # Bug: 1400
-# Open: always
 import subprocess
 import sys
 
