@@ -228,7 +228,8 @@ std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Pr
 void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records,
                        const std::vector<Shelf>& lent_records) {
   for (PartId id = 0; id < parts_.size(); ++id) {
-    parts_[id].mending = has_input_ ? mending_starts(plan, *graph_, shape_, parts_[id].logs) : std::set<Round>{};
+    parts_[id].mending =
+        has_input_ ? mending_starts(plan, *graph_, shape_, parts_[id].logs, records) : std::set<Round>{};
     for (const Round cut : recorded_starts(id, plan, progress)) {
       const bool is_lent = plan.options.rerun && plan.options.rerun->borrows_record(cut);
       for (const Shelf& shelf : is_lent ? lent_records : records) {

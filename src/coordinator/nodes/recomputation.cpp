@@ -93,6 +93,19 @@ MendingTurns::Outputs held_up_outputs(const Plan& plan, const RunReports& report
   return outputs;
 }
 
+// Those that are missing, and those on the way to the first of them. A replay leaves records, which shorten that way.
+Round rounds_to_replay(const Plan& plan, const Recomputation::Facts& facts, LogId log) {
+  const RoundSet& missing = plan.logs[log].recompute;
+  if (missing.empty()) return 0;
+  const NodeId node = facts.graph.log(log).node;
+  const CutShape& shape = facts.cuts.shape();
+  Round from = 0;
+  for (const Round cut : facts.cuts.starts(shape.part[node])) {
+    if (shape.round_at(node, cut) <= missing.next(0)) from = shape.round_at(node, cut);
+  }
+  return missing.next(0) - from + missing.count();
+}
+
 bool feeds_are_known(const Plan& plan) {
   return std::ranges::all_of(plan.logs, [](const LogLayout& log) {
     return !log.is_feed || log.tail.is_final() || log.tail.state == TailState::open;
@@ -177,7 +190,7 @@ void Recomputation::note_unrecorded(const Plan& plan, const RunReports& reports)
 
 void Recomputation::take_turns(Plan& plan, const RunReports& reports, const Facts& facts) {
   Round missing = 0;
-  for (const LogLayout& log : plan.logs) missing += log.recompute.count();
+  for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) missing += rounds_to_replay(plan, facts, log);
   if (missing == 0 || plan.ended() || !plan.computes()) return void(turns_ = {});
   if (turns_.update(loop_.now(), missing, held_up_outputs(plan, reports, facts))) turned_in_ = plan.generation;
   if (turned_in_ >= plan.generation) plan.halt();
