@@ -215,7 +215,9 @@ void leave_behind(LogLayout& log, const LogLayout& theirs, const Versions& seen,
   const bool is_unknown = tail.state != TailState::idle && !seen.includes(tail.opened.in);
   if (log.is_feed) {
     if (is_unknown) log.epoch_ends.try_emplace(tail.epoch, EpochEnd{tail.first, true, true});
+    log.tail.loss_is_accepted |= tail.loss_is_accepted && tail.epoch == log.tail.epoch;
     for (const auto& [epoch, end] : theirs.epoch_ends) {
+      log.tail.loss_is_accepted |= !end.guessed_from.empty() && epoch == log.tail.epoch && log.has_epoch(epoch);
       if (!log.has_epoch(epoch)) log.epoch_ends.try_emplace(epoch, EpochEnd{end.round, end.is_provisional, true});
     }
     return;

@@ -106,8 +106,9 @@ struct Tail {
   EpochStart opened;
   std::optional<Successor> successor;
   std::optional<Epoch> predecessor;  // If it was that epoch's successor. What was committed there is committed here.
+  bool loss_is_accepted = false;     // It was sealed with --accept-loss, and a disk has since brought more of it.
   TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, seen_on, opened,
-            successor, predecessor)
+            successor, predecessor, loss_is_accepted)
   TL_EARLIER_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened,
                     successor, predecessor)
   bool operator==(const Tail&) const = default;

@@ -100,6 +100,34 @@ TEST_F(AForcedSeal, CanBeGuessedAgainIfOnlyOneDiskReturns) {
   EXPECT_TRUE(feed({600, 700}));
 }
 
+// Bug 1980.
+TEST_F(AForcedSeal, NeedNotBeOrderedAgainIfOnlyOneDiskReturns) {
+  seal_without_late_machines();
+  cluster.machine("m1").start();
+  world.run_for(20s);
+  ASSERT_EQ(log(kFeed).tail.state, TailState::open);
+  ASSERT_TRUE(input_of("pair") == first);
+  EXPECT_TRUE(feed({600, 700}));
+  leave_on(all());
+  world.run_for(20s);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+}
+
+TEST_F(AForcedSeal, StillStandsAfterAPowerCutButNotForTheNextEpoch) {
+  seal_without_late_machines();
+  cluster.machine("m1").start();
+  ASSERT_TRUE(world.run_until([&] { return log(kFeed).tail.is_being_sealed(); }, world.now() + 20s));
+  cut_all_power();
+  leave_on({"m0", "m1", "m2", "m4"});
+  world.run_for(20s);
+  ASSERT_TRUE(feed({600, 700}));
+  const Tail tail = log(kFeed).tail;
+  cut_all_power();
+  leave_on({"m0", "m3", "m5"});
+  world.run_for(20s);
+  EXPECT_EQ(log(kFeed).tail.epoch, tail.epoch);
+}
+
 TEST_F(AForcedSeal, LeavesAForkIfItsMachinesWereOnlyCutOff) {
   move_to_late_machines();
   const auto feeder = client();
