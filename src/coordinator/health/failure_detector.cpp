@@ -322,8 +322,36 @@ void FailureDetector::hear_witnesses() {
   }
 }
 
+// Greater if only the machines that it hears could keep the runs' logs open, and less if only the others could.
+std::strong_ordering FailureDetector::weigh_sides(const ClusterMap& cluster) const {
+  bool has_work = false;
+  bool has_feeds = false;
+  for (const auto& [run, plan] : cluster.runs) {
+    if (!is_logging(plan.state)) continue;
+    has_work = true;
+    has_feeds |= std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
+  }
+  std::size_t in_service = 0;
+  std::size_t heard = 0;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (!is_in_service(cluster, id)) continue;
+    ++in_service;
+    heard += by_id_[id] != nullptr ? 1 : 0;
+  }
+  if (!has_work || heard == in_service || racks_.machines() != by_id_.size()) return std::strong_ordering::equal;
+  // A coordinator that takes no work is no company for a lone worker, which may well reach the others.
+  if (heard < 2) return std::strong_ordering::less;
+  const auto can_go_on = [&](bool is_heard) {
+    const auto is_of_side = [&](MachineId id) {
+      return is_in_service(cluster, id) && (by_id_[id] != nullptr) == is_heard;
+    };
+    return Seats(racks_, is_of_side).can_open(has_feeds, in_service);
+  };
+  return can_go_on(true) <=> can_go_on(false);
+}
+
 // Those that are merely late count as silent, or a partition could be written off a few machines at a time.
-void FailureDetector::count_heads(const ClusterRecord& cluster) {
+void FailureDetector::count_heads(const ClusterMap& cluster) {
   const Time now = loop_.now();
   int majority = 0;
   bool any_missing = false;
@@ -333,7 +361,13 @@ void FailureDetector::count_heads(const ClusterRecord& cluster) {
     majority += member != nullptr && now - member->heard_at < patience_ / 2 ? 1 : -1;
     any_missing |= member == nullptr;
   }
-  if (majority >= 0 || !any_missing) {
+  const std::strong_ordering fitness = weigh_sides(cluster);
+  if (fitness >= 0) {
+    stranded_since_.reset();
+  } else if (!stranded_since_) {
+    stranded_since_ = now;
+  }
+  if (majority >= 0 || !any_missing || fitness > 0) {
     outnumbered_since_.reset();
   } else if (!outnumbered_since_) {
     outnumbered_since_ = std::max(now, roll_call_ends_);
@@ -345,6 +379,8 @@ bool FailureDetector::may_judge() const {
 }
 
 bool FailureDetector::gives_way() const {
+  // Only for a quarter of the time, since the others are mostly dead, or no better off.
+  if (stranded_since_ && (loop_.now() - *stranded_since_) / kTimeToGiveWay % 4 == 1) return true;
   return most_are_late_ || (!may_judge() && (alive() < 2 || loop_.now() >= *outnumbered_since_));
 }
 

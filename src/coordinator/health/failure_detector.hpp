@@ -7,6 +7,7 @@
 // Each update draws up one Roll, which has every verdict. Nothing else says who counts as down, or why.
 #pragma once
 
+#include <compare>
 #include <map>
 #include <set>
 
@@ -55,6 +56,7 @@ class FailureDetector {
 
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
+  // However many it hears, its pulse also stops now and then while those cannot go on, and the others might.
   bool gives_way() const;
   // Whether its last report was old when it came.
   bool is_far(MachineId id) const;
@@ -109,7 +111,8 @@ class FailureDetector {
   Duration tolerance_among(std::ptrdiff_t machines) const;
   Duration tolerance_if_exposed() const;
   void hear_witnesses();
-  void count_heads(const ClusterRecord& cluster);
+  std::strong_ordering weigh_sides(const ClusterMap& cluster) const;
+  void count_heads(const ClusterMap& cluster);
   bool may_judge() const;
   void call_roll(ClusterMap& cluster);
   std::vector<MachineId> enter_verdicts(ClusterRecord& cluster);
@@ -130,6 +133,7 @@ class FailureDetector {
   std::vector<Member*> by_id_;  // Those that are not silent.
   Roll roll_;
   std::optional<Time> outnumbered_since_;
+  std::optional<Time> stranded_since_;  // With machines that cannot go on.
   std::set<Incarnation> replaced_;
   HungDisks hung_disks_;
   Partitions partitions_;

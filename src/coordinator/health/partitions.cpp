@@ -80,7 +80,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
       mending |= is_mending(plan, id, *roll[id]);
       if (plan.computes()) nodes += std::ranges::count(plan.placement, id);
     }
-    return std::tuple(!is_beyond(id), -std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
+    return std::tuple(-std::max(partitions_of[id], 1), !is_beyond(id), machine.up, !seems_deaf(id),
                       machine.name == map.coordinator.name, awaited, !mending, nodes);
   };
 

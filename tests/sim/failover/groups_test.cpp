@@ -84,6 +84,32 @@ TEST_P(Groups, ThatShareInputAndCheckpointsAreRoutedRound) {
   EXPECT_THAT(cluster.status().value().problems, testing::Each(testing::Not(testing::HasSubstr("cut off"))));
 }
 
+struct TwoGroups : Groups {};
+
+// Bug: 1679
+TEST_P(TwoGroups, TheOneThatWasSetAsideTakesOverFromOneThatDwindles) {
+  begin(true);
+  part();
+  world.run_for(40s);
+  const Ensemble ensemble = cluster.plan().logs[0].tail.ensemble;
+  const auto side_of = [&](MachineId id) { return sides.at(std::stoul(cluster.plan().machines[id].name.substr(1))); };
+  const char at_work = side_of(std::ranges::max(ensemble.machines(), {}, side_of));
+  for (std::size_t i = sides.find(at_work) + 1; i < sides.size(); ++i) {
+    if (sides[i] != at_work) continue;
+    cluster.machines()[i].computer().cut_power();
+    if (sides.size() > 7) world.run_for(20s);  // More than two at once would lose input.
+  }
+  world.run_for(40s);
+  const Generation generation = cluster.plan().generation;
+  world.run_for(10s);
+  const Status status = cluster.status().value();
+  EXPECT_GT(status.progress() + 100, status.scheduled) << to_text(status);
+  EXPECT_EQ(cluster.plan().generation, generation);
+}
+
+INSTANTIATE_TEST_SUITE_P(Failover, TwoGroups,
+                         testing::Combine(testing::Values(".ababab", ".aaabbb", ".ababababab"), testing::Values(1, 2)));
+
 INSTANTIATE_TEST_SUITE_P(Failover, Groups,
                          testing::Combine(testing::Values("...abab", ".ababab", ".ababababab", ".aaaaabbbbb",
                                                           ".abcabcabc", "....abababab", ".abababababababababababab"),
