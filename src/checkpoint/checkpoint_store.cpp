@@ -20,7 +20,7 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, Run
     const File unread{{}, file.size, std::strtoull(file.name.c_str(), nullptr, 10), true};
     disk.read(path, 0, file.size, life_.guard([this, path, unread](const Buffer& bundle) {
       take_in(files_[path] = unread, bundle);
-      shed_waste(path);
+      shed_waste(path, bundle);
       if (--unread_files_ == 0) on_change_();
     }));
   }
@@ -60,25 +60,22 @@ void CheckpointStore::scrub_next() {
     }
     mark(damaged, OnDisk::no);
     for (const auto& [cut, node] : damaged) verify(cut, node);
-    shed_waste(path);
+    shed_waste(path, bundle);
   }));
 }
 
 // A file that was torn within a large snapshot would keep its room for the sake of the small ones before that.
-void CheckpointStore::shed_waste(const std::string& path) {
+void CheckpointStore::shed_waste(const std::string& path, const Buffer& contents) {
   const File& file = files_.at(path);
-  std::vector<Snapshot> snapshots;
-  std::vector<Key> keys;
   std::size_t used = 0;
   for (const auto& [cut, node] : file.keys) {
     const Snapshot* snapshot = find(cut, node);
-    if (snapshot == nullptr) continue;
-    used += snapshots.emplace_back(*snapshot).bytes.size();
-    keys.emplace_back(cut, node);
+    if (snapshot == nullptr) return;
+    used += snapshot->bytes.size();
   }
-  if (file.is_unread || keys.empty() || keys != file.keys || file.bytes < 2 * used + kMiB) return;
-  const Buffers bundle = make_bundle(run_, snapshots);
-  const File lean{keys, Buffer::total_size(bundle), file.cut};
+  if (file.is_unread || file.keys.empty() || file.bytes < 2 * used + kMiB) return;
+  const Buffers bundle = make_bundle(run_, open_bundle(run_, contents));  // Those in memory have not been checked.
+  const File lean{file.keys, Buffer::total_size(bundle), file.cut};
   if (2 * lean.bytes > file.bytes) return;
   const std::string next = path_for(run_, file.cut, loop_.random());
   write(next, bundle, 0, true, [this, path, next, lean](DiskResult result) {

@@ -73,7 +73,7 @@ class CheckpointStore {
   void take_in(File& file, const Buffer& bundle);
   void verify_from(Key key, std::size_t offset, std::uint32_t sum);
   void scrub_next();
-  void shed_waste(const std::string& path);
+  void shed_waste(const std::string& path, const Buffer& contents);
   void mark(const std::vector<Key>& keys, OnDisk on_disk);
 
   Loop& loop_;
