@@ -20,6 +20,7 @@
 #include "linux/os/freed_memory.hpp"
 #include "linux/os/host_id.hpp"
 #include "linux/os/limits.hpp"
+#include "linux/os/memory_reserve.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -73,6 +74,7 @@ int serve(const Options& options) {
   make_private(options.dir);
   allow_plain_peers(options.no_encrypt);
   keep_freed_memory();
+  keep_memory_in_reserve();
   std::signal(SIGPIPE, SIG_IGN);
 
   EventLoop loop;
@@ -121,6 +123,7 @@ int serve(const Options& options) {
     if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
   });
   const Ticker giving_back(door_loop, kGiveBackPeriod, give_back_freed_memory);
+  const Ticker reserving(door_loop, kReservePeriod, keep_memory_in_reserve);
   const LoopThread door("listener", door_loop);
   loop.run();
   return 0;

@@ -7,7 +7,6 @@ kernel does not overcommit. The node's machine is lost meanwhile, so that others
 Right: they stay up, and the run goes on afterwards. Seen: they end with std::bad_alloc. With --control they have
 16 GiB to spare."""
 # Bug: 1609
-# Open: always
 import resource
 import sys
 from pathlib import Path
