@@ -187,7 +187,9 @@ void Sequencer::finish(Round open_below) {
   unfilled.add({static_cast<Round>(backlog_.end()), static_cast<Round>(options_.end)});
   const RoundSet left_out = early_.within(unfilled);
   for (const Rounds bytes : left_out.runs()) {
-    if (bytes.count() >= kWitnesses * early_size_) note_out_of_order(bytes);  // Fewer are wrong stamps.
+    // Fewer are wrong stamps, unless they fit into the stream or onto its end.
+    const Round few = kWitnesses * early_size_;
+    if (bytes.count() >= few || bytes.first < static_cast<Round>(backlog_.end()) + few) note_out_of_order(bytes);
   }
 }
 
