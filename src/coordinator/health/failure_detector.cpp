@@ -343,7 +343,7 @@ std::strong_ordering FailureDetector::weigh_sides(const ClusterMap& cluster) con
   if (heard < 2) return std::strong_ordering::less;
   const auto can_go_on = [&](bool is_heard) {
     const auto is_of_side = [&](MachineId id) {
-      return is_in_service(cluster, id) && (by_id_[id] != nullptr) == is_heard;
+      return is_in_service(cluster, id) && (by_id_[id] != nullptr) == is_heard && !short_of_disk(id);
     };
     return Seats(racks_, is_of_side).can_open(has_feeds, in_service);
   };

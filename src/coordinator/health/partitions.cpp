@@ -80,8 +80,8 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
       mending |= is_mending(plan, id, *roll[id]);
       if (plan.computes()) nodes += std::ranges::count(plan.placement, id);
     }
-    return std::tuple(-std::max(partitions_of[id], 1), !is_beyond(id), machine.up, !seems_deaf(id),
-                      machine.name == map.coordinator.name, awaited, !mending, nodes);
+    return std::tuple(-std::max(partitions_of[id], 1), !is_beyond(id), machine.up, !roll[id]->disk_full,
+                      !seems_deaf(id), machine.name == map.coordinator.name, awaited, !mending, nodes);
   };
 
   std::vector<std::pair<decltype(worth(0)), MachineId>> ranking;
@@ -116,9 +116,10 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
 void Partitions::exclude(const std::map<MachineId, MachineId>& set_aside, Roll& roll, Time now) {
   std::erase_if(aside_since_, [&](const auto& each) { return !set_aside.contains(each.first); });
   std::vector<MachineId> beyond;
+  const std::size_t missing = set_aside.size() + roll.size() - roll.present();
   for (const auto& [id, peer] : set_aside) {
     const Time since = aside_since_.try_emplace(id, now).first->second;
-    if (is_beyond(id) || (set_aside.size() > kLossesSurvived && now - since >= kTimeToFailOver)) {
+    if (is_beyond(id) || (missing > kLossesSurvived && now - since >= kTimeToFailOver)) {
       beyond.push_back(id);
     } else {
       roll.exclude(id, {Exclusion::Cause::cut_off, peer});

@@ -8,7 +8,6 @@ All still reach etcd.
 Right: the run goes on in the other two. Seen: the lone rack coordinates, takes the rest for dead, and waits "for a
 second rack" until the network heals. With --control that rack loses its power instead."""
 # Bug: 1902
-# Open: always
 import os
 import shutil
 import subprocess

@@ -6,7 +6,6 @@ machines of the other group go off. Five are up, and four of them reach each oth
 
 Right: the feed goes on. Seen: it waits for "a third machine" until the network heals. With --control one goes off."""
 # Bug: 1679
-# Open: always
 import os
 import shutil
 import subprocess

@@ -7,7 +7,6 @@ longer connect to one of those.
 Right: the run goes on. Seen: the sound machine is set aside, the logs move to the full disk, and nothing more is
 acknowledged until the network heals. With --control the disk has room."""
 # Bug: 1904
-# Open: always
 import os
 import shutil
 import subprocess

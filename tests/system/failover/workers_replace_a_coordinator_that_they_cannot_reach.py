@@ -6,7 +6,6 @@ Five workers all reach each other, and etcd. An agent with --coordinate-only los
 Right: a worker coordinates, and the run goes on. Seen: the three are taken for dead, and the feed takes nothing until
 the network heals. With --control that agent loses its way to all five."""
 # Bug: 1903
-# Open: always
 import os
 import shutil
 import subprocess
