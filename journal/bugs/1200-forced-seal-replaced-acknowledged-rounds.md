@@ -12,13 +12,13 @@ part of the other history's past, since it had never served.
 
 **Fix.** A guess is never final. It notes every disk that held the epoch, and how much it knew each to have (`EpochEnd::guessed_from`). A disk with more is heard as any late disk is:
 the feed is sealed again, or forks if it has been fed since. A version that has sealed the epoch later counts too, whether or not it served.
-If the first disk to return cannot show the end by itself, a second `--accept-loss` reopens the feed. It does not bar the run, as one after `recover` does.
+If the first disk to return cannot show the end by itself, it is guessed again ([1980](1980-returning-disk-closes-a-feed.md)). That does not bar the run, as a guess after `recover` does.
 
 Marking the end as provisional, as a recovery does, would not have been enough: that takes every disk which has seen the same fence to have had its say.
 Nor would one bound for all disks: a member that is present may have shards beyond the end, which nobody can decode yet.
 
 **Cost.** A field in the plan. After a forced seal, a disk that returns with rounds that were never acknowledged makes a fork too, or closes a feed that has not been fed since.
-The whole run, with its other feeds, then waits until that feed has been sealed again, which may take a second `--accept-loss`.
+The whole run, with its other feeds, then waits until that feed has been sealed again.
 Nothing tells those from rounds that were. Ends that an earlier release guessed stay final.
 
 **Test.** `AForcedSeal` in tests/sim/recovery/guessed_ends_test.cpp, and tests/system/recovery/rounds_given_up_by_a_seal_return_as_a_fork.py.

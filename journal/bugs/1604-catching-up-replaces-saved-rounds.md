@@ -9,7 +9,7 @@ A live run's stage is not deterministic. The three machines of its output, of se
 **Fix.** Those rounds are checked as in [1460](1460-erased-output-returns-with-other-bytes.md), so the run fails before it has saved one anew.
 That alone left them unreadable, though the holders were back. So such a run's abandoned tails now go on with what their disks bring back (`await_abandoned_disks`), as after a recovery.
 
-**Limits.** The trial lasts a second. A stage that first differs later than that, in rounds of which no record is left, is not caught.
+**Limits.** The trial lasts a second. A stage that first differs later than that, in rounds whose fingerprints a power cut has taken, is not caught.
 If some rounds passed the check before one differed, the new epoch has those. The old one's later rounds then stay on its disks, and `read` exits 1 before them, since epochs must rise along a log.
 
 **Cost.** That of 1460.

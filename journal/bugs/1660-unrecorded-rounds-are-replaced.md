@@ -6,9 +6,9 @@ A stage's first frame names its machine. That machine restarts within the first 
 
 **Cause.** `recorded_rounds` counts a whole stretch if any record of it is up, and the last stretch of a live run though it has none. But a node that moves forgets the beginning of its stretch. So `awaited_originals` does not wait, and the rounds pass by a trial, both runs of which are on one machine. The first fix of [1400](1400-recomputation-replaces-saved-rounds.md) waited.
 
-**Fix.** Rounds are computed again while a holder is away only if the node has had one process, on one machine, and its record of them is up. Such a record is whole. Otherwise they wait.
+**Fix.** No trial stands in for a fingerprint while a holder is away. Such a round waits.
 
-**Cost.** A live run's node mostly moves in the very failure that takes the holders, so a sound plugin's old rounds wait again: see [1400](1400-recomputation-replaces-saved-rounds.md).
+**Cost.** At first, all of a node's rounds waited once it had moved. Its fingerprints now outlast a move: see [1400](1400-recomputation-replaces-saved-rounds.md).
 
 **Test.** `tests/system/logs/unrecorded_rounds_wait_for_their_holders.py`.
 

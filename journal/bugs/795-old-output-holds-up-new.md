@@ -16,6 +16,14 @@ In the simulator, with a replay of 20 s, new output stood for 19.8 s at a time. 
 
 The same test showed a second cause of waiting. The plan lists the missing rounds, and so changed at every step of the replay, and a new client could not load it in a second. That list is now shortened ten times a second at most.
 
+**What that missed.** A tester still saw new output stand for 10 to 24 s. Every turn began at the same place, so the turns doubled until one was long enough for the whole replay. There were two ways to that.
+
+- With the holders away, a whole segment counts as wanted until they are struck off. The start that was offered was the one before the segment, however much had been mended.
+- Only the nearest record was offered, and the first. With the nearest gone, the replay began at round 0. With the first after lost input gone, all later output stayed lost.
+
+`mending_starts` now looks at which records there are, and also offers the last before what is still to be computed. A turn that gets nearer to the missing rounds counts as one that mends.
+In the simulator both cases stood for 20 s, and now stand for under 3.
+
 **Not chosen.** A second set of nodes would hold nothing up. But machines that are sized for one have neither the memory nor the network for two.
 
 **Cost.** Mending takes at least twice as long beside a live run, and each turn rewinds every node. New output still comes in bursts, a turn apart. Where records are minutes apart, so may the turns be.

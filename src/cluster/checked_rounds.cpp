@@ -47,8 +47,10 @@ RoundSet rounds_out_of_reach(const Directory& run, LogId log, std::span<const Ma
   const LogLayout& layout = run.logs[log];
   RoundSet rounds = rounds_away(run, log, forgotten);
   for (const Segment& segment : layout.sealed) {
-    // While some are computed again, the holders that are up may have been added for those.
-    if (layout.recompute.empty() && run.any_up(segment.holders)) rounds.remove(segment.rounds);
+    // Those that are up may have been added for other rounds of it, which were computed again.
+    const auto is_down = [&](const Holder& holder) { return !run.machines[holder.machine].up; };
+    if (std::ranges::count_if(segment.holders, is_down) < 2 && run.any_up(segment.holders))
+      rounds.remove(segment.rounds);
   }
   if (layout.tail.state != TailState::idle && !run.any_up(layout.tail.ensemble.holders()))
     rounds.add({layout.tail.first, kForever});

@@ -66,7 +66,8 @@ std::set<Round> mending_starts(const Plan& plan, const Graph& graph, const CutSh
     const RoundSet ids = ends.within(Rounds{(first + plan.stride - 1) / plan.stride, (span.end - 1) / plan.stride + 1});
     const Round earliest = first == plan.blank_cut() || ids.empty() ? first : ids.next(0) * plan.stride;
     starts.insert(earliest);
-    for (const Round cut : {wanted.next(earliest), under_way.next(earliest)}) {
+    // The last is for new output, whose checkpoints may have gone with the same machines.
+    for (const Round cut : {wanted.next(earliest), under_way.next(earliest), wanted.end()}) {
       if (cut >= span.end) continue;
       starts.insert(std::max(first, cut / plan.stride * plan.stride));  // A re-run may borrow that one.
       const RoundSet before = ids.within(Rounds{0, cut / plan.stride + 1});

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kMendedAtOnce = 8;  // Of one node's records.
 
 // Notes, by machine, the records of the rounds that it holds of that output.
-void add_holders(std::map<MachineId, RoundSet>& holders, const LogLayout& log, Stretches stretches) {
+void add_holders(std::map<MachineId, RoundSet>& holders, const LogLayout& log, Stretches stretches, bool with_sealed) {
   const auto add = [&](const Segment& segment) {
     const Rounds ids{stretches.containing(segment.rounds.first),
                      std::min(stretches.containing(segment.rounds.end - 1) + 1, kUnfinished)};
@@ -21,7 +21,7 @@ void add_holders(std::map<MachineId, RoundSet>& holders, const LogLayout& log, S
       if (segment.rounds.end >= log.tail.first) records.add({kUnfinished, kPartial});
     }
   };
-  std::ranges::for_each(log.sealed, add);
+  if (with_sealed) std::ranges::for_each(log.sealed, add);
   if (log.tail.state != TailState::idle) add(log.tail.as_segment());
 }
 
@@ -41,8 +41,8 @@ void StretchKeeper::update(const Plan& plan, const Graph& graph, const RunReport
   if (may_differ_.empty())
     std::tie(may_differ_, offsets_) = std::pair(follows_from_plugins(graph), cut_shape(graph).offset);
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
-    if (const NodeId node = graph.log(log).node; may_differ_[node])
-      add_holders(stock.output_holders[node], plan.logs[log], {plan.stride, offsets_[node]});
+    const NodeId node = graph.log(log).node;
+    add_holders(stock.output_holders[node], plan.logs[log], {plan.stride, offsets_[node]}, may_differ_[node]);
   }
   if (stock == stock_) return;
   stock_ = std::move(stock);
@@ -86,7 +86,7 @@ void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves
 
 // A log's repair may choose the very machine that was given the record since it had none of the log.
 RoundSet StretchKeeper::only_beside_output(NodeId node, const std::vector<const Shelf*>& shelves) const {
-  if (!stock_.output_holders.contains(node)) return {};
+  if (!may_differ_[node] || !stock_.output_holders.contains(node)) return {};
   const std::map<MachineId, RoundSet>& holders = stock_.output_holders.at(node);
   RoundSet ids = found_[node].within(stock_.wanted);
   for (const Shelf* shelf : shelves) {

@@ -116,11 +116,11 @@ TEST_F(AForcedSeal, NeedNotBeOrderedAgainIfOnlyOneDiskReturns) {
 TEST_F(AForcedSeal, StillStandsAfterAPowerCutButNotForTheNextEpoch) {
   seal_without_late_machines();
   cluster.machine("m1").start();
-  ASSERT_TRUE(world.run_until([&] { return log(kFeed).tail.is_being_sealed(); }, world.now() + 20s));
+  ASSERT_TRUE(world.run_until([&] { return log(kFeed).tail.loss_is_accepted; }, world.now() + 20s));
   cut_all_power();
   leave_on({"m0", "m1", "m2", "m4"});
   world.run_for(20s);
-  ASSERT_TRUE(feed({600, 700}));
+  ASSERT_TRUE(feed({600, 700})) << to_text(status());
   const Tail tail = log(kFeed).tail;
   cut_all_power();
   leave_on({"m0", "m3", "m5"});

@@ -1,0 +1,16 @@
+# 1980: A disk that returns after `seal --accept-loss` closes the feed
+
+**How it showed.** A feed is sealed without its three machines, and nothing is fed since. One of them returns with later rounds. The feed closes, and the whole run waits for a second `--accept-loss`.
+
+**Promise.** A machine's return needs no operator.
+
+**Cause.** The fix of [1200](1200-forced-seal-replaced-acknowledged-rounds.md) seals the epoch again. One disk cannot show where it ends, and the plan that it brought knew nothing of the order.
+
+**Fix.** The tail notes that its loss was accepted, and the order stands for that epoch. If the end cannot be shown within a second, it is guessed again, with all that can be read.
+That guess is no more final than the first, so the next disk is heard too. After a `recover` it is still left to the operator, since a guess then bars the run.
+
+**Cost.** A field at the end of a tail's record. The run pauses for a second or two. If it is fed before a second disk brings yet more, those rounds become a fork.
+
+**Test.** `NeedNotBeOrderedAgainIfOnlyOneDiskReturns` and the next, in `tests/sim/recovery/guessed_ends_test.cpp`.
+
+**Found by** the author of that fix, who listed it as a cost.
