@@ -37,7 +37,7 @@ class StretchKeeper {
     RoundSet wanted;
     std::size_t enough = 0;
     bool all_in = false;
-    // Of the nodes that follow from plugins. By machine, the records that are needed just when it is gone.
+    // Of the nodes that have outputs. By machine, the records that are needed just when it is gone.
     std::map<NodeId, std::map<MachineId, RoundSet>> output_holders;
     bool operator==(const Stock&) const = default;
   };
