@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Eleven files are joined as a shell's * sorts them, and the latest has only two packets. Exit code 0 must mean that the
-feed has them all."""
+"""Eleven files are joined as a shell's * sorts them, and the latest has only two packets. Exit code 0 must mean that
+the feed has them all."""
 # Bug: 1479
 import sys
 
