@@ -131,7 +131,7 @@ std::vector<MachineId> Restarts::placement_now(Plan& plan, const RunReports& rep
     if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))
       keep[node] = kNoMachine;
     if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100 &&
-        !shortages_.is_shunned(home))
+        !shortages_.is_avoided(home))
       homeward.push_back(node);
   }
   const auto awaits_state = [&](NodeId node) {
@@ -177,9 +177,17 @@ void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
   }
   seat_by_snapshots(placement, plan, reports);
   if (std::ranges::count(placement, kNoMachine) > 0) {
-    const auto placed = placer_.ask({plan.generation, placement}, by_their_queues(hosts(plan, reports), reports));
+    const std::vector<Candidate> all = by_their_queues(hosts(plan, reports), reports);
+    std::vector<Candidate> takers = all;
+    for (MachineId id = 0; id < takers.size(); ++id) takers[id].usable &= !shortages_.is_avoided(id);
+    if (std::ranges::none_of(takers, &Candidate::usable)) takers = all;
+    const auto placed = placer_.ask({plan.generation, placement}, takers);
     if (!placed) return;
-    placement = *placed;
+    for (NodeId node = 0; node < placement.size(); ++node) {
+      const MachineId id = placement[node];
+      const bool keeps_its_own = id < all.size() && all[id].usable && !takers[id].usable;
+      if (!keeps_its_own) placement[node] = (*placed)[node];
+    }
   }
 
   for (const MachineId id : plan.placement) {

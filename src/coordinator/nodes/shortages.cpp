@@ -18,6 +18,24 @@ Round round_of(const std::string& shortage) {
   return at == std::string::npos ? 0 : std::strtoull(shortage.c_str() + at + kWords.size(), nullptr, 10);
 }
 
+// A source that is short of processes may get as far as its shell, and then fails as any command does. If its machine
+// lacks nothing, the cause may well go with it, and is no reason to end another that works.
+bool is_better_left(const Plan& plan, MachineId id, const RunReport& report) {
+  const bool risks_nothing = std::ranges::none_of(report.sources, &SourceReport::pid);
+  return std::ranges::any_of(report.sources, [&](const SourceReport& source) {
+    const bool is_short = report.lacks_processes ? !source.failure.empty()
+                                                 : risks_nothing && source.failure.starts_with("could not be started");
+    return is_short && source.feed < plan.logs.size() && plan.logs[source.feed].tail.state == TailState::open &&
+           plan.logs[source.feed].tail.head() == id;
+  });
+}
+
+// One that has been started again has its predecessor's failure until it is seen to work.
+bool lacks_a_source(const RunReport& report) {
+  return std::ranges::any_of(report.sources,
+                             [](const SourceReport& source) { return source.pid == 0 && !source.failure.empty(); });
+}
+
 }  // namespace
 
 // Each of the run's first generations keeps off all the machines that were short in the earlier ones.
@@ -53,22 +71,21 @@ void Shortages::shun(const Plan& plan, MachineId id, const std::string& shortage
 }
 
 // A source runs at its feed's head, which follows the feed's node. To move them ends processes that work, so it is done
-// only while most machines can start new ones.
+// only while most machines can start new ones, and only to those.
 void Shortages::follow_sources(const Plan& plan, const RunReports& reports, Time now) {
   std::size_t able = 0;
+  unable_.clear();
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (reports.takes_work(id) && reports.latest(id) != nullptr && !reports.latest(id)->lacks_processes) ++able;
+    if (!reports.takes_work(id) || reports.latest(id) == nullptr) continue;
+    reports.latest(id)->lacks_processes ? void(unable_.insert(id)) : void(++able);
   }
   if (2 * able < reports.workers()) return sourceless_since_.clear();
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    const auto cannot_start = [&](const SourceReport& source) {
-      return source.pid == 0 && source.failure.starts_with("could not be started") && source.feed < plan.logs.size() &&
-             plan.logs[source.feed].tail.state == TailState::open && plan.logs[source.feed].tail.head() == id;
-    };
-    if (report == nullptr || std::ranges::none_of(report->sources, cannot_start)) {
+    if (report == nullptr || !is_better_left(plan, id, *report)) {
       sourceless_since_.erase(id);
-    } else if (now - sourceless_since_.try_emplace(id, now).first->second >= kSourcePatience && !is_shunned(id)) {
+    } else if (now - sourceless_since_.try_emplace(id, now).first->second >= kSourcePatience && !is_shunned(id) &&
+               lacks_a_source(*report)) {
       shun(plan, id, "it cannot start a source", now);
       sourceless_since_[id] = now;
     }

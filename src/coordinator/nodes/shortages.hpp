@@ -13,6 +13,8 @@ class Shortages {
   // Ends the cells of a machine that is left for want of a source.
   void update(Plan& plan, const RunReports& reports, Time now);
   bool is_shunned(MachineId id) const { return shunned_until_.contains(id); }
+  // It is given no more nodes.
+  bool is_avoided(MachineId id) const { return is_shunned(id) || (!sourceless_since_.empty() && unable_.contains(id)); }
   // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
   // Or what has kept the graph from starting on every machine. Then it does not fit.
   const std::string& hopeless() const { return hopeless_; }
@@ -36,6 +38,7 @@ class Shortages {
   std::map<MachineId, Record> records_;
   std::map<MachineId, Time> shunned_until_;
   std::map<MachineId, Time> sourceless_since_;  // Heads that cannot start a feed's source.
+  std::set<MachineId> unable_;                  // Those that say that they could not.
 };
 
 }  // namespace tidelock

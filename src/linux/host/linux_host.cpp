@@ -9,6 +9,7 @@
 #include "linux/graph/stage_code.hpp"
 #include "linux/host/mapped_control_block.hpp"
 #include "linux/os/limits.hpp"
+#include "linux/os/spare_means.hpp"
 #include "linux/os/thread.hpp"
 
 namespace tidelock {
@@ -103,12 +104,14 @@ std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
   return std::make_unique<ChildSource>(loop_, std::move(environment), dying_sources_);
 }
 
-// The limits on processes count threads too, and one of those is far cheaper to try.
+// Enough for a feed's node with its connections, and for a source with its pipes, keeper, shell and watcher.
 bool LinuxHost::can_start_a_process() {
+  constexpr int kDescriptors = 32;
+  constexpr int kProcesses = 8;
   constexpr Duration kTryPeriod = 3s;
   if (loop_.now() < try_a_task_at_) return could_start_a_task_;
   try_a_task_at_ = loop_.now() + kTryPeriod;
-  return could_start_a_task_ = start_detached("trial", [] {});
+  return could_start_a_task_ = has_spare_descriptors(kDescriptors) && has_spare_processes(kProcesses);
 }
 
 std::uint64_t LinuxHost::history_budget_bytes() { return available_memory() / 8; }

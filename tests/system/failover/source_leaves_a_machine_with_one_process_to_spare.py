@@ -7,7 +7,6 @@ Of four machines, the one with a feed's head has room for just one more process 
 Right: within 45 s the feed goes on. Seen: the source's keeper starts, and cannot start the command. That is tried on
 the same machine for as long as it is short, and the run stands. With --control it has room for no process at all."""
 # Bug: 1905
-# Open: always
 import contextlib
 import os
 import random

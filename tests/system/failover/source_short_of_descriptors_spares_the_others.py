@@ -2,13 +2,12 @@
 """docs/promises.md: "A failure stays where it struck", and input is acknowledged while the graph is stalled.
 docs/sources.md: a source runs for as long as its run is under way.
 
-Four feeds have a source each, on four machines. Each agent has four descriptors left, as under one `ulimit -n`.
-The first feed's source ends.
+Four feeds have a source each, on four machines. The first feed's source ends. Each agent has a dozen descriptors left,
+as under one `ulimit -n`. That is enough for its logs, and too few to start a source.
 
 Right: the other three go on being logged. Seen: their sources are killed, for moves to machines that cannot start them
 either. With --control no source ends."""
 # Bug: 1911
-# Open: always
 import os
 import random
 import subprocess
@@ -41,14 +40,15 @@ with Lab() as c:
     c.graph.write_text(graph)
     need(c("submit", c.graph, "--machines", 4, "--rate", 500).returncode == 0, "submit")
     need(until(lambda: (x := c.healthy()) and all(log["acked"] > 1000 for log in x["inputs"]), 60), "it did not start")
+    if "--control" not in sys.argv:
+        (c.root / "end-m0").touch()
+        need(until(lambda: "being started again" in str(c.status())), "the source did not end")
     for name in MACHINES:
-        used = set(map(int, os.listdir(f"/proc/{c.procs[name].pid}/fd")))
-        limit = sorted(set(range(max(used) + 6)) - used)[4]
+        limit = 12 + min(time.sleep(.02) or len(os.listdir(f"/proc/{c.procs[name].pid}/fd")) for _ in range(50))
         command = [*AS_USER, "prlimit", f"--pid={c.procs[name].pid}", f"--nofile={limit}"]
         need(subprocess.run(command).returncode == 0, "prlimit")
     if "--control" not in sys.argv:
-        (c.root / "end-m0").touch()
-        need(until(lambda: "could not be started" in str(c.status())), "the source was started again")
+        need(until(lambda: "could not be started" in str(c.status()), 60), "the source was started again")
     standing = until(others_that_stand, 60)
     print(f"other feeds that stand: {standing}; {until(c.status)['problems']}")
     sys.exit(int(bool(standing)))
