@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/single_threaded.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
@@ -143,15 +144,41 @@ bool is_shortage(const std::exception& error) {
   return typeid(error) == typeid(Failure) && std::ranges::any_of(std::array{ENOMEM, ENOSPC, EMFILE, ENFILE}, is_cause);
 }
 
+std::atomic<pid_t> owes_last_words = 0;  // Not a copy of it, and only once.
+
 int die(NodeExit::Cause cause, std::string_view message) {
+  owes_last_words = 0;
   send_packet(kChannelFd, {Packet::Kind::last_words, static_cast<std::uint32_t>(cause)},
               std::as_bytes(std::span(message)));
   return 1;
 }
 
+[[gnu::noinline]] bool is_out_of_processes() {
+  const pid_t pid = vfork();  // NOLINT(*vfork): a signal's handler may not start a thread.
+  if (pid == 0) _exit(0);
+  if (pid < 0) return errno == EAGAIN;
+  waitpid(pid, nullptr, 0);
+  return false;
+}
+
+// A pool that gets only some of its threads mostly aborts, or exits. At that moment it still has those.
+void blame_any_shortage() {
+  if (owes_last_words == getpid() && is_out_of_processes())
+    die(NodeExit::Cause::shortage, "it gave up when no more threads or processes could be started");
+}
+
+void on_abort(int number) {
+  blame_any_shortage();
+  std::signal(number, SIG_DFL);
+  raise(number);
+}
+
 }  // namespace
 
 int node_main() {
+  owes_last_words = getpid();
+  std::signal(SIGABRT, on_abort);
+  std::atexit(blame_any_shortage);
   try {
     serve();
   } catch (const Nondeterminism& error) {

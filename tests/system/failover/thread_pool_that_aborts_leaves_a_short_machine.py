@@ -7,7 +7,6 @@ Its machine, one of four, is left room for 16 more processes, and the node is ki
 Right: the node goes to another machine. Seen: the run fails at once, since the node "crashed 3 times".
 With --control the machine has room for no process at all, which is the worse shortage."""
 # Bug: 1912
-# Open: always
 import os
 import random
 import subprocess
