@@ -12,4 +12,4 @@
 Each source takes one more of its agent's descriptors. A receiver that is catching up, and has a standby, waits at each outage for as long as that lasted, up to 1.5 s.
 Before it flags more than its hold, it waits up to 10 s for a former source whose machine is down.
 
-**Tests.** `tests/system/sources/feed_that_waits_keeps_the_sky.py`, whose cases all fail without the fix; `Spooling.*`; and `Standbys.OneListensWhileTheFeedWaitsAndThenGetsTheHead`. The simulator's `--sources` mode has such receivers, but no spool.
+**Tests.** `tests/system/sources/feed_that_waits_keeps_the_sky.py`, whose cases all fail without the fix; `own_receiver_keeps_the_sky_within_the_room.py` beside it; `Spooling.*`; and `Standbys.OneListensWhileTheFeedWaitsAndThenGetsTheHead`. The simulator's `--sources` mode has such receivers, but no spool.

@@ -33,6 +33,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   const bool has_forgotten = !computed_;
   if (has_forgotten) computed_ = std::make_unique<Computed>(*this);
   follow_lenders(map);
+  sources_.note_other_runs(map);
   if (!has_forgotten && graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&

@@ -1,7 +1,7 @@
 // The sources that are run while their feed is closed, so that a wait costs no samples.
 #pragma once
 
-#include <string_view>
+#include <string>
 
 #include "core/loop.hpp"
 
@@ -14,5 +14,8 @@ inline bool is_live_receiver(std::string_view command) {
   return command.find("--listen", command.find("receive")) != std::string_view::npos &&
          command.find("{from}") == std::string_view::npos;
 }
+
+// What follows its --listen, or nothing if that is a multicast group, which any number of receivers can share.
+std::string exclusive_address(const std::string& command);
 
 }  // namespace tidelock

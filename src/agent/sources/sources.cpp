@@ -61,6 +61,23 @@ void Sources::drop_spools() {
   });
 }
 
+void Sources::note_other_runs(const ClusterMap& map) {
+  others_addresses_.clear();
+  if (plan_.options.sources.empty()) return;
+  const auto is_here = [&](MachineId id) { return map.machines[id].host == map.machines[access_.self].host; };
+  for (const auto& [run, other] : map.runs) {
+    if (run == plan_.run || !other.under_way() || other.unproven || other.options.synthetic) continue;
+    for (const auto& [feed, source] : other.options.sources) {
+      if (feed >= other.logs.size() || other.logs[feed].borrowed) continue;
+      const Tail& tail = other.logs[feed].tail;
+      if (other.options.is_original() && tail.state == TailState::open &&
+          (is_here(tail.head()) || std::ranges::any_of(other.standing_by(feed), is_here)))
+        others_addresses_.insert(exclusive_address(source.command));
+    }
+  }
+  others_addresses_.erase("");
+}
+
 void Sources::leave_room(std::uint64_t bytes) {
   if (std::exchange(leaving_bytes_, bytes) == bytes) return;
   for (auto& [job, state] : jobs_) {
@@ -216,8 +233,16 @@ void Sources::look() {
   for (auto& [job, state] : jobs_) {
     watch_supply(job.feeds.front(), state);
     if (state.process) watch(job, state);
-    const bool is_closed = plan_.unproven || (is_head(job.feeds.front()) && logs_.head(job.feeds.front()) == nullptr);
+    const bool is_closed = plan_.unproven || plan_.logs[job.feeds.front()].tail.state != TailState::open ||
+                           (is_head(job.feeds.front()) && logs_.head(job.feeds.front()) == nullptr);
     state.closed_since = is_closed ? std::min(state.closed_since, access_.loop.now()) : kNever;
+    if (state.closed_since <= access_.loop.now() - kUsualClosure && !others_addresses_.empty() &&
+        !(state.process && state.has_supplied) && is_live_receiver(job.command) &&
+        others_addresses_.contains(exclusive_address(job.command))) {
+      state.pump.reset();
+      state.process.reset();
+      continue;
+    }
     // What failed beside the last head's source may work in its place.
     if (!state.process && is_head(job.feeds.front()) && std::exchange(state.has_stood_by, false))
       std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);

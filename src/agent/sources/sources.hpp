@@ -8,6 +8,7 @@
 
 #include "agent/sources/source_pace.hpp"
 #include "agent/sources/source_pump.hpp"
+#include "cluster/cluster_map.hpp"
 #include "cluster/report.hpp"
 #include "log/service.hpp"
 
@@ -70,6 +71,8 @@ class Sources {
   Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age);
 
   void follow(const Graph& graph);
+  // A feed that waits must not keep a port from one that is open.
+  void note_other_runs(const ClusterMap& map);
   void leave_room(std::uint64_t bytes);  // To the spools, the disk is full when so much is free.
   void restart_outdated(LogId feed);
   std::vector<SourceReport> report() const;
@@ -109,6 +112,7 @@ class Sources {
   std::map<LogId, std::uint64_t> spools_;
   std::set<LogId> unclaimed_spools_;  // An earlier agent left them, and no source has been started on them.
   std::uint64_t leaving_bytes_ = 0;
+  std::set<std::string> others_addresses_;  // At which open feeds of other runs listen on this host.
   std::uint64_t submission_ = 0;
   std::optional<std::int64_t> start_time_;
   double sampling_rate_ = 0;      // In rounds. The run may have another.
