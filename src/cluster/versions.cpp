@@ -243,12 +243,25 @@ bool contradicts(const Plan& version, const Erased& seen) {
 std::uint64_t last_fed_at(const Plan& plan) { return last_fed(plan).at; }
 Position last_fed_in(const Plan& plan) { return last_fed(plan).in; }
 
+bool has_forked_off(const Plan& version, const Plan& plan) {
+  return plan.unproven && std::ranges::any_of(version.as_host.rivals, [&](const auto& each) {
+           const auto& [fork, rival] = each;
+           return !plan.as_host.rivals.contains(fork) &&
+                  (rival.seen.includes(plan.last_served()) || plan.seen.includes_all(rival.seen));
+         });
+}
+
+void inherit_rivals(Plan& tombstone, const Plan& from) {
+  for (const auto& [fork, rival] : from.as_host.rivals) tombstone.as_host.rivals.insert({fork, {rival.seen, false}});
+}
+
 bool covers(const Plan& plan, const Plan& version) {
   const bool is_deleted = plan.state == RunState::deleted;
   if (is_deleted || version.state == RunState::deleted) {
     if (plan.run != version.run) return false;
     if (plan.state == version.state) return plan.erased.includes_all(version.erased);
-    return is_deleted ? !outlives(version, plan) : has_anything_beyond(plan, version.erased);
+    if (is_deleted) return !outlives(version, plan);
+    return has_anything_beyond(plan, version.erased) && !has_forked_off(version, plan);
   }
   return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan) && !shows_tail_written(version, plan);
 }

@@ -43,6 +43,12 @@ bool outlives(const Plan& version, const auto& deletion) {
   return has_anything_beyond(version, deletion.leaves_a_fork ? Erased{} : deletion.erased);
 }
 
+// Whether the version knows that the plan's history has become a fork. The disks have then moved its files to the fork,
+// so the plan, which an old etcd has brought back, must give way. Any disk that still follows it will offer it again.
+bool has_forked_off(const Plan& version, const Plan& plan);
+// So a tombstone, too, remembers which histories have left its run.
+void inherit_rivals(Plan& tombstone, const Plan& from);
+
 // Whether the plan has taken in that version, and can give all of its input. A deletion covers all that its history had
 // seen, and is overruled by what another has been fed, has saved or has pinned.
 bool covers(const Plan& plan, const Plan& version);

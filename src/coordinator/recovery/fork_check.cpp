@@ -1,8 +1,23 @@
 #include "coordinator/recovery/fork_check.hpp"
 
 #include "cluster/versions.hpp"
+#include "coordinator/facts/survey.hpp"
 
 namespace tidelock {
+
+bool can_give_rounds_of(const Plan& fork, const Plan& run, const RunReports& reports) {
+  for (LogId log = 0; log < fork.logs.size(); ++log) {
+    RoundSet unseen =
+        fork.logs[log].kept(Rounds{0, fork.logs[log].tail.first}).within(run.logs[log].kept({0, kForever}));
+    unseen.remove(fork.logs[log].lost);
+    std::vector<Segment> segments = run.logs[log].sealed;
+    if (run.logs[log].tail.state != TailState::idle) segments.push_back(run.logs[log].tail.as_segment());
+    for (const Segment& segment : segments)
+      unseen.remove(Survey(run, reports, log, segment, {}).coverage.readable().within(segment.rounds));
+    if (!unseen.empty() && !run.logs[log].borrowed) return false;
+  }
+  return true;
+}
 
 bool ForkCheck::is_redundant(const Plan& fork, const Plan& run, const Progress& of_run) {
   if (fork.unproven || fork.logs.size() != of_run.logs.size()) return false;

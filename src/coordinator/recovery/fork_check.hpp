@@ -6,9 +6,13 @@
 
 #include "cluster/plan.hpp"
 #include "coordinator/facts/progress.hpp"
+#include "coordinator/facts/run_reports.hpp"
 #include "log/reader.hpp"
 
 namespace tidelock {
+
+// By what the run's holders report. Its plan may list rounds whose files only the fork has.
+bool can_give_rounds_of(const Plan& fork, const Plan& run, const RunReports& reports);
 
 class ForkCheck {
  public:

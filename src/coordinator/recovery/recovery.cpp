@@ -245,6 +245,7 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     const bool is_settled = next.runs.at(run) == fork && next.runs.at(origin.run).fenced_at == origin.fenced_at &&
                             next.runs.at(origin.run).state != RunState::deleted;
     if (parent == nullptr || !check.is_redundant(fork, origin, parent->progress()) || !is_settled) continue;
+    if (!can_give_rounds_of(fork, origin, RunReports(detector_, map, origin.run))) continue;
     next.runs.at(origin.run).as_host.rivals.erase(run);
     // Its pins are the run's too, unless somebody has made one for it.
     Plan& doomed = next.runs.at(run);
@@ -442,7 +443,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   if (version.state == RunState::deleted && plan.state == RunState::deleted) {
     plan.erased.add(version.erased);
     plan.leaves_a_fork |= version.leaves_a_fork;
-    return;
+    return inherit_rivals(plan, version);
   }
   if (version.state == RunState::deleted) {
     // The machine that has the tombstone sees only the plan.
@@ -454,7 +455,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
     plan = plan.tombstone(version.submitted_at);
     plan.erased = version.erased;  // A disk that has more than that keeps it, as a fork.
     plan.leaves_a_fork = version.leaves_a_fork;
-    return;
+    inherit_rivals(plan, present);
+    return inherit_rivals(plan, version);
   }
   if (plan.state == RunState::deleted && join_deletions(plan, family->size() > 1, map.phase)) return;
 
@@ -463,7 +465,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   std::stable_partition(kin.begin(), kin.end(), [&](RunId id) { return !has_unknown_tail(version, map.runs.at(id)); });
   const auto heir = std::ranges::find_if(kin, [&](RunId id) { return reconcile(version, id, next, runs); });
   if (heir != kin.end() && *heir == run) return;
-  if (heir == kin.end() && takes_the_name(version, *inquiry_->file, with_progress(plan, runs))) {
+  const bool is_a_fork_by_now = has_forked_off(version, plan);
+  if (heir == kin.end() && (is_a_fork_by_now || takes_the_name(version, *inquiry_->file, with_progress(plan, runs)))) {
     Plan lesser = std::exchange(plan, version);
     fence(plan, next.sequence() + 1);
     plan.name = lesser.name;
@@ -473,7 +476,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
     absorb_orders_of_fork(plan, lesser);
     plan.orders = std::max(plan.orders, lesser.orders);
     plan.least_epoch_number = std::max(plan.least_epoch_number, lesser.least_epoch_number);
-    return add_fork(std::move(lesser), next);
+    if (!is_a_fork_by_now) add_fork(std::move(lesser), next);
+    return;
   }
   if (plan.state != RunState::deleted) absorb_orders_of_fork(plan, version);
   if (heir == kin.end()) return add_fork(version, next);
@@ -578,11 +582,11 @@ void Recovery::add_fork(Plan version, Proposal& next) const {
   RunId run = version.run ^ (last_fed_in(version).term << kFamilyBits);
   while (run == 0 || index_.find(run) != nullptr || next.runs.contains(run)) run += RunId{1} << kFamilyBits;
   Plan& left = next.runs.at(version.run);
-  if (left.state != RunState::deleted && (has_input_beyond(version, left) || has_unknown_tail(version, left)))
-    note_rival(left, run, version).is_being_compared = true;
+  const bool is_deleted = left.state == RunState::deleted;
+  if (is_deleted || has_input_beyond(version, left) || has_unknown_tail(version, left))
+    note_rival(left, run, version).is_being_compared = !is_deleted;
   fence(version, next.sequence() + 1);
-  if (left.state != RunState::deleted || contradicts(version, left.erased))
-    version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
+  if (!is_deleted || contradicts(version, left.erased)) version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   add_run(as_fork(std::move(version), run), next);
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "cluster/reconcile.hpp"
+#include "cluster/versions.hpp"
 #include "coordinator/runs/borrowed_input.hpp"
 #include "coordinator/runs/guest_pins.hpp"
 #include "coordinator/runs/reruns.hpp"
@@ -127,7 +128,8 @@ std::string remove(Plan& plan, ClusterMap& map, Duration unix_time) {
     overrule(other, plan);
     leaves_a_fork |= other.forked_from == plan.run;
   }
-  plan = plan.tombstone(map.next_order(plan, unix_time));
+  const Plan last = std::exchange(plan, plan.tombstone(map.next_order(plan, unix_time)));
+  inherit_rivals(plan, last);
   plan.leaves_a_fork = leaves_a_fork;
   for (auto& [run, other] : map.runs)
     release_unpinned_input(plan, other);  // A fork goes with the pins that it inherited.

@@ -353,6 +353,66 @@ TEST_F(TwoWings, DisksThatComeLateAddToTheVersionThatWasKeptAfterTheOtherWasDele
   EXPECT_EQ(input_of(kept), first);
 }
 
+// The disks have given the east's files to a fork. Then etcd goes back to when that history was the run.
+// A recovery hears of runs in the order of their ids, which the parameter varies.
+struct EtcdFromBeforeTheFork : TwoWings, testing::WithParamInterface<int> {
+  Etcd::Image of_the_fork;
+
+  void SetUp() override {
+    for (int draws = 0; draws < GetParam(); ++draws) world.random().next();
+    feed_the_east();
+    of_the_fork = world.etcd().snapshot();
+    turn_to_the_west();
+  }
+  void put_it_back_and_expect(std::multiset<std::string> inputs) {
+    world.run_for(5s);
+    lose_etcd(of_the_fork);
+    recover(6);
+    world.run_for(20s);
+    for (const std::string& name : names()) {
+      const std::string input = input_of(name);
+      EXPECT_EQ(inputs.erase(input), 1U) << name << " ends with " << input.substr(std::max(input.size(), 80UL) - 80);
+    }
+    EXPECT_EQ(inputs.size(), 0U);
+  }
+};
+
+TEST_P(EtcdFromBeforeTheFork, BringsNoThirdVersion) {
+  const std::string second = go_on(800, 'b');
+  meet();
+  put_it_back_and_expect({first, second});
+}
+
+TEST_P(EtcdFromBeforeTheFork, LosesNothingThatADeletionHadSpared) {
+  order(Verb::remove, "pair");
+  meet();
+  ASSERT_EQ(input_of("pair"), first);
+  put_it_back_and_expect({first});
+}
+
+TEST_P(EtcdFromBeforeTheFork, LosesNothingOfAForkThatWasKeptInPlaceOfItsRun) {
+  go_on(800, 'b');
+  meet();
+  order(Verb::stop, "pair");
+  order(Verb::remove, "pair");
+  put_it_back_and_expect({first});
+}
+
+TEST_P(EtcdFromBeforeTheFork, DoesNotBringADeletedForkBack) {
+  const std::string second = go_on(800, 'b');
+  meet();
+  order(Verb::remove, fork_name());
+  put_it_back_and_expect({second});
+}
+
+TEST_P(EtcdFromBeforeTheFork, BringsNothingBackIfBothWereDeleted) {
+  order(Verb::remove, "pair");
+  meet();
+  order(Verb::remove, "pair");
+  put_it_back_and_expect({});
+}
+INSTANTIATE_TEST_SUITE_P(Ids, EtcdFromBeforeTheFork, testing::Range(0, 4));
+
 TEST_F(TwoWings, ARecoveryEndsHoweverManyRunsHaveForked) {
   constexpr int kRuns = 24;
   cluster.add_machines(6);
