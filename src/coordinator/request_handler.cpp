@@ -310,7 +310,7 @@ std::optional<Outcome> RequestHandler::vet_lenders(const ClusterMap& next, bool 
   }
   const std::string refusal = options.guest
                                   ? why_guest_is_refused(options, next.runs.at(options.guest->host), is_resumed)
-                                  : why_rerun_is_refused(*options.rerun, next);
+                                  : why_rerun_is_refused(*options.rerun, request_.meaning, next);
   return refusal.empty() ? std::nullopt : std::optional(refused_if(refusal));
 }
 

@@ -87,11 +87,12 @@ const Plan* borrower_of(RunId run, const ClusterMap& map) {
 }
 
 // A replay needs no output, so where there are no feeds only its checkpoint shows that trimming has overtaken it.
-std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
+std::string why_rerun_is_refused(const Rerun& rerun, const std::string& meaning, const ClusterMap& map) {
   const Plan& source = map.runs.at(rerun.source);
   // Another graph may read only the feeds that are left. That is checked once it has been loaded.
   const auto is_left = [&](const LogLayout& log) { return log.is_feed && log.keeps({rerun.cut(), rerun.cut() + 1}); };
-  const bool may_choose = rerun.blank && !rerun.audit && std::ranges::any_of(map.runs.at(rerun.feeds).logs, is_left);
+  const bool may_choose = rerun.blank && !rerun.audit && meaning != source.meaning &&
+                          std::ranges::any_of(map.runs.at(rerun.feeds).logs, is_left);
   const auto reads = [&](const LogLayout& feed) { return !may_choose || is_left(feed); };
   if (std::string reason =
           obstacle(rerun, source, map.runs.at(rerun.feeds), map.find(rerun.host), {rerun.cut(), kForever}, reads);

@@ -12,7 +12,7 @@ RoundSet held_rounds(const Plan& plan, const ClusterMap& map);
 const Plan* borrower_of(RunId run, const ClusterMap& map);
 
 // Each gives the reason, or nothing. The first is asked at its submission, for which its lenders must be open.
-std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map);
+std::string why_rerun_is_refused(const Rerun& rerun, const std::string& meaning, const ClusterMap& map);
 std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties);
 
 // Whether a re-run may compute. One that has ended may only to mend its output, and if its input is still there.

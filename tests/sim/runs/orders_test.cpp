@@ -65,6 +65,23 @@ output = [{ name = "out", from = "dish" }])",
   EXPECT_THAT(refusal_of(replay), testing::HasSubstr("no longer has its checkpoint at round 100"));
 }
 
+TEST_F(Orders, AReplayFromTheStartIsRefusedOnceTrimmingHasReachedOneOfItsFeeds) {
+  const Graph graph = parse_graph(R"(
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "input" }, { name = "quiet", stage = "input" }]
+output = [{ name = "out", from = "dish" }, { name = "other", from = "quiet" }])",
+                                  "two.toml", cluster.workload().catalog);
+  cluster.add_machines(3);
+  ASSERT_TRUE(cluster.submit(graph, {.clock = {Pacing::greedy}, .retain = 100, .machines = 3}));
+  world.run_for(1s);
+  Status early = status();
+  for (LogStatus& each : early.logs) each.committed = 10;
+  const Request replay = replay_of(early, graph, {});
+  trickle({0, 3000});
+  ASSERT_TRUE(log(0).trimmed > 0 && log(1).trimmed == 0);
+  EXPECT_THAT(refusal_of(replay), testing::HasSubstr("earlier rounds were trimmed"));
+}
+
 struct RacingOrders : Orders, testing::WithParamInterface<int> {};
 
 // The snapshot is of the present map, but from before the graph was sent. At some offset the coordinator has just seen
