@@ -78,6 +78,13 @@ bool FailureDetector::hear(Report report) {
     const Duration trip = static_cast<std::int32_t>(static_cast<std::uint32_t>(now / 1ms) - *report.echo_ms) * 1ms;
     member.far_since = trip < kLongRoundTrip ? std::nullopt : std::optional(member.far_since.value_or(now));
   }
+  // To miss a machine that is silent here too is no sign of a partition, however patient this has grown with it.
+  std::erase_if(report.unreachable, [&](Incarnation peer) {
+    return std::ranges::count(member.report.unreachable, peer) == 0 &&
+           std::ranges::any_of(members_, [&](const auto& each) {
+             return each.second.report.machine.incarnation == peer && now - each.second.heard_at >= least_patience_;
+           });
+  });
   member.report = std::move(report);
   member.heard_at = now;
   member.hung_up_at.reset();

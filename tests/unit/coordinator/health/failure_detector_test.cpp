@@ -66,6 +66,22 @@ TEST_F(Roll, AnOutageThatHasEndedLetsNobodyBeLater) {
   EXPECT_EQ(detector->tolerance(), tolerance);
 }
 
+TEST_F(Roll, NobodyIsSetAsideForMissingAMachineThatIsSilentToTheCoordinatorToo) {
+  for (const Duration outage : {800ms, 1300ms}) {  // Each return doubles the patience.
+    pass(1500ms);
+    ASSERT_THAT(pass(outage, {0, 1, 2, 3}), ElementsAre(4));
+  }
+  pass(1s);
+  Report complaint = report(machine(1));
+  complaint.unreachable = {machine(3).incarnation, machine(4).incarnation};
+  Ids lost = pass(700ms, {0, 1, 2});
+  while (lost.empty()) {
+    detector->hear(complaint);
+    lost = pass(map.report_period(), {0, 2});
+  }
+  EXPECT_THAT(lost, ElementsAre(3, 4));
+}
+
 TEST_F(Roll, ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives) {
   const auto at_one_address = [](MachineId id) {
     Machine agent = machine(id);
