@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Promise 2 holds when etcd is put back to any snapshot, also one in which a later fork was still the run.
 
-A backup of everything is started, and the run is deleted there. The original disks return, and their rounds are kept as a fork.
-Then the original etcd is put back. The run used to return without files, and the fork was deleted as a mere copy of it."""
+A backup of everything is started, and the run is deleted there. The original disks return, and their rounds are kept
+as a fork. Then the original etcd is put back. The run used to return without files, and the fork was
+deleted as a mere copy of it."""
 # Bug: 1985
+import os
 import sys
-sys.dont_write_bytecode = True
-from support.lab import *
+
+from support.lab import F, Lab, copy, feed, need, power_off, run_names, said, until
 
 N = 1000
 data = os.urandom(2 * N * F)
