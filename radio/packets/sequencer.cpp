@@ -78,6 +78,18 @@ bool Sequencer::has_jumped(const Samples& samples, Time arrival) const {
   return ahead_s > (follows_a_jump ? 0 : kJitterSeconds);
 }
 
+// A packet of a jump that is late enough seems to be on time, as if the stream had come back. But it finds its place
+// empty, and that lies amid the others, or they go on after it.
+bool Sequencer::is_late_for_the_jump(const Waiting& packet) const {
+  const Position position = packet.samples.position;
+  const auto next = jumped_.packets.lower_bound(position);
+  if (next == jumped_.packets.begin() || jumped_.packets.contains(position)) return false;
+  const Waiting& furthest = waiting_.packets.rbegin()->second;
+  const bool lies_amid = next != jumped_.packets.end() && is_witnessed(jumped_) &&
+                         static_cast<double>(position - std::prev(next)->first) <= reach(packet.samples);
+  return lies_amid || (furthest.arrival > packet.arrival && has_jumped(furthest.samples, furthest.arrival));
+}
+
 // Whether a jump to there may be believed, if it lasts.
 bool Sequencer::is_within_max_gap(const Waiting& packet) const {
   const double most_s = to_seconds(options_.max_gap);
@@ -111,8 +123,12 @@ void Sequencer::note_settled_part(const Samples& samples) {
     return;
   if (samples.position < first_)
     backlog_.on_passed_over(samples.position, samples.values.slice(0, first_ - samples.position));
+  note_if_too_late(samples);
+}
+
+void Sequencer::note_if_too_late(const Samples& samples) {
   const Rounds bytes{static_cast<Round>(std::max<Position>(samples.position, 0)), static_cast<Round>(samples.end())};
-  if (missing_.overlaps(bytes)) note_out_of_order(bytes);
+  if (!samples.values.empty() && missing_.overlaps(bytes)) note_out_of_order(bytes);
 }
 
 void Sequencer::note_out_of_order(Rounds bytes) {
@@ -196,7 +212,8 @@ void Sequencer::finish(Round open_below) {
 std::optional<Position> Sequencer::resumed_at() const {
   if (!is_witnessed(waiting_)) return {};
   const Waiting& first = waiting_.packets.begin()->second;
-  return has_jumped(first.samples, first.arrival) ? std::nullopt : std::optional(first.samples.position);
+  if (has_jumped(first.samples, first.arrival) || is_late_for_the_jump(first)) return {};
+  return first.samples.position;
 }
 
 void Sequencer::withdraw(Position position) {
@@ -270,7 +287,7 @@ bool Sequencer::settle_first(Time now) {
     const bool is_full = is_live_ && waiting_.bytes > options_.hold_bytes();
     if (now - std::max(latest_, arrival) < options_.patience && !is_full) return false;
     if (awaits_next_file(first->second)) return false;
-    if (has_jumped(samples, arrival)) {
+    if (has_jumped(samples, arrival) || is_late_for_the_jump(first->second)) {
       if (is_live_ && !is_within_max_gap(first->second)) return drop(waiting_, first, why_early(samples)), true;
       if (jumped_.packets.empty()) gone_on_bytes_ = 0;
       return jumped_.put(waiting_.take(first)), true;
@@ -369,7 +386,10 @@ void Sequencer::believe_jump() {
     while (!queue->packets.empty()) packets.push_back(queue->take(queue->packets.begin()));
   }
   std::ranges::stable_sort(packets, {}, &Waiting::arrival);
-  for (Waiting& packet : packets) admit(std::move(packet));
+  for (Waiting& packet : packets) {
+    note_if_too_late(packet.samples);
+    admit(std::move(packet));
+  }
 }
 
 void Sequencer::drop(Queue& queue, Queue::Packets::iterator stray, std::string why) {

@@ -88,6 +88,7 @@ class Sequencer {
 
   bool has_begun() const { return tally_.taken + tally_.overflowed > 0; }
   void note_settled_part(const Samples& samples);
+  void note_if_too_late(const Samples& samples);
   void note_out_of_order(Rounds bytes);
   void take_rate(const Samples& samples);
   void unwrap(Samples& samples, Time arrival) const;
@@ -99,6 +100,7 @@ class Sequencer {
   bool is_on_time(const Samples& samples, Time arrival) const;
   double seconds_ahead(const Samples& samples, Time now) const;
   bool has_jumped(const Samples& samples, Time arrival) const;
+  bool is_late_for_the_jump(const Waiting& packet) const;
   bool is_within_max_gap(const Waiting& packet) const;
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);

@@ -342,6 +342,21 @@ TEST_F(Packets, AJumpFromWhichTheStreamComesBackCostsOnlyItsOwnPackets) {
   EXPECT_EQ(tally().early, 3000);
 }
 
+TEST_F(Packets, LateOnesOfAJumpOnTrialCostNoOthers) {
+  for (const bool live : {true, false}) {
+    const auto give = [&](Position from, Position to) { live ? stream(from, to) : capture(from, to); };
+    for (const Position late : {1, 10, 100}) {
+      for (const auto& [lost, end] : {std::pair{0, 8000}, {1, 8000}, {0, 1700}}) {
+        start(0, {.station = 0}, live), give(0, 100), give(700, 1000 - lost), give(1000 + late, 1700);
+        give(1000, 1000 + late), give(1700, end);
+        live ? wait(10s) : receiver->sequencer().finish();
+        EXPECT_EQ(tally().taken, end - 600 - late - lost) << live << " " << late << " " << lost << " " << end;
+        EXPECT_EQ(receiver->sequencer().out_of_order().count(), live ? 0 : late);
+      }
+    }
+  }
+}
+
 TEST_F(Packets, AStationMayBeHeardByTwoPathsButNotWithOtherSamples) {
   const auto both = [&](Position from, Position to, std::optional<int> other) {
     for (Position number = from; number < to; ++number)

@@ -5,7 +5,6 @@ A capture has an outage of 0.6 s. Ten packets from 0.4 s after that come 0.7 s l
 be logged, and the ten too unless the exit code is 1. In `one`, a single packet comes 0.3 s late.
 With --control there is no outage."""
 # Bug: 1930
-# Open: always
 # Cases: one
 import struct
 import sys
