@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""SECURITY.md: an agent with --no-encrypt is refused by every agent without it. B12: a restart costs only time.
+
+Two such agents are started by mistake beside a cluster that encrypts. Later the cluster's three machines restart.
+
+Right: it goes on. Seen: the two coordinate, and no command works any more. With --control they encrypt."""
+# Bug: 2017
+# Open: by timing
+import sys
+import time
+
+from support.lab import F, Lab, feed, ok, power_off, said, until
+
+with Lab() as c:
+    c.cluster(3)
+    ok(c("submit", c.graph, "--machines", 3), "submit")
+    feed(c, bytes(100 * F), 0)
+    for name in "p", "q":
+        c.agent(name, post=[] if "--control" in sys.argv else ["--no-encrypt"])
+    time.sleep(2)
+    power_off(c, c.machines)
+    until(lambda: any("now coordinates the" in (c.root / f"{name}.log").read_text() for name in "pq"), 15)
+    time.sleep(5)  # Until the others count as down.
+    for name in c.machines:
+        c.start(name)
+    if not until(lambda: c("feed", "dish", "--from", 100, input=bytes(100 * F), timeout=10).returncode == 0, 40):
+        sys.exit(f"nothing is acknowledged; status: {said(c('status', timeout=15))}")
