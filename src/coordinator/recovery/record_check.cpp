@@ -24,7 +24,7 @@ RecordCheck::RecordCheck(Loop& loop, Store& store, ClusterRecord cluster, std::v
 }
 
 void RecordCheck::check_entry() {
-  if (runs_.empty()) return void(verdict_ = Verdict::sound);
+  if (runs_.empty()) return read_record([this] { verdict_ = Verdict::sound; });
   get(runs_.back().key(), [this](const Stored& stored) {
     const std::optional<IndexEntry> entry = entry_in(stored);
     if (!entry || entry->run != runs_.back().run) return suspect();
@@ -56,13 +56,22 @@ void RecordCheck::pass() {
 void RecordCheck::suspect() {
   get(IndexEntry::key_of_deleted(runs_.back().run), [this](const Stored& tombstone) {
     if (tombstone.revision != kAbsent) return pass();
-    get(kClusterKey, [this](const Stored& stored) {
-      if (stored.revision == kAbsent) return retry();
-      const Position before = std::exchange(cluster_, decode_record(stored.value)).history.now();
+    read_record([this, before = cluster_.history.now()] {
       if (cluster_.history.now() != before) return check_entry();
       spdlog::error("etcd has lost some of what it had of run {}", runs_.back().name);
       verdict_ = Verdict::damaged;
     });
+  });
+}
+
+// An etcd that has gone back gets no verdict. The agents are about to notice it.
+void RecordCheck::read_record(Task done) {
+  get(kClusterKey, [this, done = std::move(done)](const Stored& stored) {
+    if (stored.revision == kAbsent) return retry();
+    ClusterRecord found = decode_record(stored.value);
+    if (found.phase != Phase::normal || !found.history.includes(cluster_.history.now())) return retry();
+    cluster_ = std::move(found);
+    done();
   });
 }
 

@@ -24,6 +24,7 @@ class RecordCheck {
   void check_graph();
   void pass();
   void suspect();
+  void read_record(Task done);
   void retry();
   void get(const std::string& key, std::function<void(const Stored&)> done);
   void scan(const Scan& range, Records found, std::function<void(const Records&)> done);

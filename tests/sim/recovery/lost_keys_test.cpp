@@ -1,8 +1,10 @@
 // etcd loses one key of a run, and keeps the rest. After `recover`, a client finds all that it needs.
 #include <gmock/gmock.h>
 
+#include "client/control_call.hpp"
 #include "client/read_client.hpp"
 #include "cluster/sim_cluster.hpp"
+#include "core/wire.hpp"
 #include "graph/graph_file.hpp"
 #include "hunt/narrator.hpp"
 
@@ -135,6 +137,29 @@ TEST(OldKeys, RecoverReplacesAnEntryFromBeforeItsRunWasClosed) {
   dusk.put_in_etcd(image, false);
   EXPECT_TRUE(dusk.recover());
   EXPECT_TRUE(dusk.can_be_read());
+}
+
+// Bug 2050.
+TEST(AnOlderEtcd, IsRecoveredThoughTheCoordinatorHasYetToNoticeIt) {
+  for (Duration phase = 0ms; phase < 200ms; phase += 20ms) {
+    Dusk dusk(false);
+    dusk.world.run_for(phase);
+    Process& client = dusk.world.add_computer("console").spawn("recover");
+    auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store(), RunChoice{"dusk"});
+    dusk.world.etcd().on_write = nullptr;
+    bool is_restored = false;
+    dusk.world.fabric().tamper = [&](Lane lane, const Message& message) {
+      if (lane != Lane::control || message.type != Request::kType || expect<Request>(message).verb != Verb::recover)
+        return;
+      if (!std::exchange(is_restored, true)) dusk.world.etcd().restore(dusk.at_start);
+    };
+    bool is_answered = false;
+    client.emplace<ControlCall>(view, Request{.verb = Verb::recover, .options = {.machines = 3}},
+                                [&](const Answer&) { is_answered = true; });
+    dusk.world.run_for(10s);
+    ASSERT_TRUE(is_restored && is_answered);
+    EXPECT_EQ(decode_record(dusk.world.etcd().peek(kClusterKey).value).phase, Phase::normal);
+  }
 }
 
 }  // namespace
