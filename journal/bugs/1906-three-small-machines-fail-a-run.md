@@ -6,7 +6,8 @@
 
 **Cause.** The fix of [1607](1607-three-short-machines-fail-a-run.md) lifts the bound of three placements in `Shortages::follow_start` only for a lack of processes. By the code, `lacked_on_` fails a run that is under way after three machines likewise.
 
-**Fix.** A run fails at its start only once every machine has been short. The bound of three placements is gone. A node that lacks memory in the same later round on three machines is still taken for a faulty stage.
+**Fix.** What a node itself lacks at the start fails the run only once every machine has been short.
+To drop the bound of three placements altogether was tried. Then a graph whose links fit nowhere toured a large cluster before it was refused, so the bound stays for memory that an agent lacks for the links. A node that lacks memory in the same later round on three machines is still taken for a faulty stage.
 
 **Cost.** A graph that fits nowhere is refused later: each placement takes about a second.
 

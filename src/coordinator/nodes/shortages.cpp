@@ -6,6 +6,7 @@ namespace tidelock {
 namespace {
 constexpr int kFirstTries = 12;  // About one a second.
 constexpr int kLaterTries = 2;
+constexpr std::size_t kMostMisfits = 3;
 constexpr Generation kLongestGap = 3;
 constexpr Duration kSourcePatience = 10s;
 constexpr Duration kRest = 30s;
@@ -42,6 +43,7 @@ bool lacks_a_source(const RunReport& report) {
 void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time now) {
   if (plan.ended() || plan.generation > failed_starts_ + 1) {
     failed_starts_ = 0;
+    misfits_.clear();
     return short_at_start_.clear();
   }
   std::string last;
@@ -54,9 +56,11 @@ void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time n
     if (report->broken == plan.generation || plan.halted || round_of(report->shortage) > 0) continue;
     failed_starts_ = plan.generation;
     short_at_start_.insert(id);
+    if (!report->shortage.starts_with("cannot start node ") && !report->shortage.starts_with("node "))
+      misfits_.insert(plan.generation);
     last = "machine " + plan.machines[id].name + ": " + report->shortage;
   }
-  if (short_at_start_.size() >= reports.workers()) hopeless_ = last;
+  if (misfits_.size() >= kMostMisfits || short_at_start_.size() >= reports.workers()) hopeless_ = last;
   // An agent waits a moment before it gives a generation up. By then the others have said what they lack.
   if (!has_given_up || failed_starts_ != plan.generation) return;
   for (const MachineId id : short_at_start_) {

@@ -16,7 +16,7 @@ class Shortages {
   // It is given no more nodes.
   bool is_avoided(MachineId id) const { return is_shunned(id) || (!sourceless_since_.empty() && unable_.contains(id)); }
   // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
-  // Or what has kept the graph from starting on every machine. Then it does not fit.
+  // Or what has kept the graph from starting in three placements, or on every machine. Then it does not fit.
   const std::string& hopeless() const { return hopeless_; }
 
  private:
@@ -26,6 +26,7 @@ class Shortages {
 
   std::string hopeless_;
   Generation failed_starts_ = 0;  // Every generation up to this one has lacked the means to begin.
+  std::set<Generation> misfits_;  // Those in which an agent lacked the means for the links.
   std::set<MachineId> short_at_start_;
   std::map<std::string, std::set<MachineId>> lacked_on_;
   std::pair<std::uint64_t, std::vector<Round>> since_;  // The plan's orders and cuts.
