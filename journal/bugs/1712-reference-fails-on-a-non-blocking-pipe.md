@@ -6,7 +6,7 @@
 
 **Cause.** It writes through `fwrite`, which the fix of 1389 did not reach.
 
-**Fix.** It writes as `read` does, and waits until the pipe has room. The text of every other command had the same fault, so `stdout` itself now waits too.
+**Fix.** It writes as `read` does, and waits until the pipe has room. The text of every other command had the same fault, so such a pipe is now opened anew, to block.
 
 **Cost.** One system call for each frame.
 

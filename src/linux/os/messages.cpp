@@ -29,17 +29,6 @@ ssize_t write_message(void* /*cookie*/, const char* text, std::size_t size) {
   return static_cast<ssize_t>(size);
 }
 
-ssize_t write_output(void* /*cookie*/, const char* text, std::size_t size) {
-  std::size_t done = 0;
-  while (done < size) {
-    const ssize_t written =
-        when_writable(STDOUT_FILENO, [&] { return write(STDOUT_FILENO, text + done, size - done); });
-    if (written < 0) break;
-    done += written;
-  }
-  return static_cast<ssize_t>(done);
-}
-
 }  // namespace
 
 void never_fail_on_messages() {
@@ -52,10 +41,11 @@ void never_fail_on_messages() {
   if (stream != nullptr && setvbuf(stream, nullptr, _IONBF, 0) == 0) stderr = stream;
 }
 
+// Opened anew, the pipe has flags of its own, so whoever shares it keeps theirs.
 void let_output_wait() {
-  FILE* const stream = fopencookie(nullptr, "w", {.write = write_output});
-  if (stream != nullptr && setvbuf(stream, nullptr, isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF, 0) == 0)
-    stdout = stream;
+  if ((fcntl(STDOUT_FILENO, F_GETFL) & O_NONBLOCK) == 0 || lseek(STDOUT_FILENO, 0, SEEK_CUR) >= 0) return;
+  const Fd own(open("/proc/self/fd/1", O_WRONLY | O_NONBLOCK | O_NOCTTY));
+  if (own && fcntl(own.get(), F_SETFL, 0) == 0) dup2(own.get(), STDOUT_FILENO);
 }
 
 }  // namespace tidelock
