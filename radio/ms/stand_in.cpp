@@ -22,7 +22,8 @@ bool is_rewritten(const fs::path& file) {
 // NFS cannot do that in one step. There the set has another name for a moment, but is whole.
 void swap_names(const fs::path& set, const fs::path& other) {
   if (renameat2(AT_FDCWD, set.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE) == 0) return;
-  const fs::path moved = set.string() + ".moved";
+  fs::path moved = set.string() + ".moved";
+  for (int count = 2; fs::exists(moved); ++count) moved = set.string() + ".moved" + std::to_string(count);
   fs::rename(set, moved);
   fs::rename(other, set);
   fs::rename(moved, other);
