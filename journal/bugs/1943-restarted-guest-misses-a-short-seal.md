@@ -8,6 +8,8 @@
 
 **Fix.** The guest goes by all the evidence of its rounds, its saved outputs and checkpoints too. Since [1942](1942-guests-output-is-no-evidence.md) the host's first forced seal does so as well, and keeps those rounds.
 
+At first it also did so while returning disks were being taken in, and failed a guest whose host was about to get those rounds back.
+
 **Cost.** None. If every machine that has such evidence is away at the seal, the guest still misses it.
 
 **Test.** `tests/system/recovery/restarted_guest_notices_a_short_seal.py`.

@@ -9,7 +9,6 @@
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cluster/versions.hpp"
-#include "coordinator/runs/borrowed_input.hpp"
 #include "coordinator/runs/guests.hpp"
 #include "linux/archive/export_notes.hpp"
 #include "linux/archive/worker_process.hpp"
@@ -143,9 +142,7 @@ class Export {
 
   void check_host(const Plan& guest) const {
     const Plan host = present_plan(guest.options.guest->host_name, guest.options.guest->host);
-    if (const std::string reason = why_host_is_lost(guest, host); !reason.empty()) throw BadInput(reason);
-    if (has_rival(guest, host, true))
-      throw Failure(fmt::format("run {} is being compared with another version of it; try again later", host.name));
+    if (const std::string reason = why_input_is_in_doubt(guest, host); !reason.empty()) throw BadInput(reason);
   }
 
   void check_history(const Plan& now) const {

@@ -99,6 +99,11 @@ std::string why_host_is_lost(const Plan& plan, const Plan& host) {
                      plan.name);
 }
 
+std::string why_input_is_in_doubt(const Plan& plan, const Plan& host) {
+  if (std::string reason = why_host_is_lost(plan, host); !reason.empty() || !has_rival(plan, host, true)) return reason;
+  return fmt::format("run {} is being compared with another version of it; try again in a minute", host.name);
+}
+
 bool awaits_fork_check(const Plan& plan, const ClusterMap& map) {
   const Plan* host = plan.options.guest ? map.find(plan.options.guest->host) : nullptr;
   return host != nullptr && has_rival(plan, *host, true);
@@ -121,6 +126,8 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
   const Rounds span{plan.options.guest->cut(), plan.most_rounds};
   std::vector<Round> shown;
   const auto read_of = [&](LogId feed) {
+    // A disk that has just brought such evidence may have the host's input too.
+    if (!reports.all_plans_taken_in()) return progress.furthest[graph.log(feed).node];
     if (shown.empty()) shown = rounds_shown(plan, graph, shape, reports, progress);
     return shown[graph.log(feed).node];
   };

@@ -12,6 +12,8 @@ const Plan* guest_of(RunId host, const ClusterMap& map);
 // Each gives the reason, or nothing. A guest that is resumed may have a checkpoint in place of its first input.
 std::string why_guest_is_refused(const RunOptions& options, const Plan& host, bool is_resumed);
 std::string why_host_is_lost(const Plan& plan, const Plan& host);
+// A guest can wait while a fork of its host is compared. Whatever else reads its input again cannot.
+std::string why_input_is_in_doubt(const Plan& plan, const Plan& host);
 
 // Whether its host has a fork that has yet to be compared with it, and whose input the guest may have read.
 bool awaits_fork_check(const Plan& plan, const ClusterMap& map);

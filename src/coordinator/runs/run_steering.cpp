@@ -158,7 +158,8 @@ bool RunSteering::awaits_guests(const Plan& plan, const RunReports& reports, con
 
 bool RunSteering::has_input(const Plan& plan, const Ties& ties) const {
   if (plan.options.rerun) return can_borrow(plan, *graph_, cuts_.shape(), ties);
-  return !plan.options.guest || !plan.ended() || (ties.host != nullptr && why_host_is_lost(plan, *ties.host).empty());
+  return !plan.options.guest || !plan.ended() ||
+         (ties.host != nullptr && why_input_is_in_doubt(plan, *ties.host).empty());
 }
 
 // A run that borrows its input waits for machines that are away, but not for a checkpoint that no disk has.
