@@ -32,6 +32,9 @@ And an agent crashed, since a new cell freed the trials that an older one's chec
 **Still open.** If the copies and the fingerprints of a round are all gone, nothing is left of the first time. A stage that then agrees with itself, and with every record on the way, is believed.
 `output_without_any_fingerprint_never_returns_with_other_bytes.py` shows it. It takes the loss of every copy, and also of every record, or of the power within that stretch.
 
+To refuse every sealed round that has no fingerprint was tried. A sound plugin's output then stayed lost in four tests of `plugins_output_test.cpp`.
+One of them, the live case of `ErasedOutputComesBack`, erases no record at all: the power cut that comes with the loss is enough.
+
 No rule is right for both kinds of stage. Take one that wrote A and now writes B each time, and a sound one that always wrote B. What is left of the two runs is the same.
 The first must not be given B, and the second is promised B. The promises are made for deterministic stages, so the second wins.
 

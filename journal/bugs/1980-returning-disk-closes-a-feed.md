@@ -11,6 +11,8 @@ That guess is no more final than the first, so the next disk is heard too. After
 
 **Cost.** A field at the end of a tail's record. The run pauses for a second or two. If it is fed before a second disk brings yet more, those rounds become a fork.
 
+**Not traced.** In the simulator, a power cut just after the feed had closed, and before the disk's plan was taken in, left its rounds as a fork, though nothing had been fed. The feed was open.
+
 **Test.** `NeedNotBeOrderedAgainIfOnlyOneDiskReturns` and the next, in `tests/sim/recovery/guessed_ends_test.cpp`.
 
 **Found by** the author of that fix, who listed it as a cost.
