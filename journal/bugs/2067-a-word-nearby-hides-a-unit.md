@@ -1,0 +1,11 @@
+# 2067: A comment such as `# positions in feet (accuracy 0.1)` is ignored
+
+**Open.** Under that, `# phase in radians (range -pi to pi)`, `# phase delay in radians` or `# gain error (dB), phase error (rad)`, the values pass for metres, degrees and factors, with exit code 0. 658fe3da refused them all.
+
+**Promise.** A comment that gives the columns another order, unit or frame is refused (docs/correlator.md).
+
+**Cause.** New with the fix of 1693. `Comment::is_other_unit` passes over a unit if a word of `kDescribed` comes next, even after `in`, and across a bracket or a dash. `states_other_unit` passes over a title that a word of `kOtherMatters` follows.
+
+**Test.** `radio/tests/system/correlator/columns_unit_counts_whatever_word_follows.py`
+
+**Found by** a tester of the fixes to the observatory's commands.
