@@ -126,8 +126,6 @@ void Supervisor::deliver_assignment(Member& member) {
   if (!member.process || !member.undelivered) return;
   member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->snapshot);
   member.assigned = member.undelivered->assignment.generation;
-  member.region = member.undelivered->region;
-  member.bell = member.undelivered->assignment.bell;
   if (const Round cut = member.undelivered->assignment.cut; cut > member.deaths.cut) member.deaths = {cut};
   member.hangs.start_from(member.undelivered->assignment.cut);
   member.undelivered.reset();
@@ -228,13 +226,9 @@ void Supervisor::replace_frozen() {
 }
 
 void Supervisor::allow_cuts(NodeId node, Round period, Round limit) {
-  const Member& member = members_.at(node);
-  ControlBlock& control = member.control();
+  ControlBlock& control = members_.at(node).control();
   control.cut_period = period;
   control.cut_limit = limit;
-  // One that is at rest there would sleep until its next input.
-  if (control.cut_taken >= limit || control.round != shape_.round_at(node, limit)) return;
-  if (const RegionPtr region = member.region.lock()) region->notify(member.bell, kAnything);
 }
 
 void Supervisor::set_feed_lag(NodeId node, std::int64_t lag_ns) { members_.at(node).control().feed_lag_ns = lag_ns; }

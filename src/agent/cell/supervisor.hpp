@@ -66,8 +66,6 @@ class Supervisor {
     std::uint32_t processes = 0;  // How many it has had.
     std::optional<Undelivered> undelivered;
     Generation assigned = 0;
-    RegionPtr::weak_type region;  // Of that assignment,
-    BellId bell = 0;              // and its bell there.
     Crashes crashes;
     Deaths deaths;
     Time start_at{};

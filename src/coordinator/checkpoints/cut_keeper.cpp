@@ -387,7 +387,6 @@ void CutKeeper::make_way_for_logs(Part& part, const Plan& plan, const RunReports
 
 // A part that full disks have stopped reaches no cut ahead of it, and its last may be far behind. Nothing could ever be
 // trimmed then. But rounds whose output is saved can be run again with no room at all, and a cut taken on the way.
-// One that has come to rest at a cut, for want of input, takes that where it stands.
 void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
                                   const Progress& progress) {
   const Round usable = part.usable.value_or(kForever);
@@ -405,17 +404,12 @@ void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& pl
     if (!graph_->is_feed(log)) note(graph_->log(log).node, end);
     would_trim |= end - std::min(end, plan.options.retain) > usable;
   }
-  const bool is_stalled = would_trim && passed > usable && part.best_start == part.usable &&
-                          plan.options.is_original() && !start.restoring && !plan.halted && part.passed_cut == 0;
+  const bool is_stalled = would_trim && passed > usable && lacks_room(part, plan, reports) &&
+                          part.best_start == part.usable && plan.options.is_original() && !start.restoring &&
+                          !plan.halted && part.passed_cut == 0;
   if (!is_stalled || passed != part.stalled.first) part.stalled = {is_stalled ? passed : 0, loop_.now()};
-  if (loop_.now() - part.stalled.second >= kStallPatience) {
-    const auto is_there = [&](NodeId node) { return progress.nodes[node].round == shape_.round_at(node, passed); };
-    if (lacks_room(part, plan, reports)) {
-      std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
-    } else if (std::ranges::all_of(part.nodes, is_there)) {
-      part.directive.take = passed;
-    }
-  }
+  if (loop_.now() - part.stalled.second >= kStallPatience)
+    std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
   if (part.passed_cut == 0) return;
   part.directive.take = part.passed_cut;
   wants_rewind_ |= plan.generation == part.passed_in;

@@ -9,7 +9,7 @@ import sys
 
 from support.lab import F, Lab, feed, need, status, until
 
-options = ["--rate", "max", "--checkpoint-every", 500]
+options = ["--rate", 4000, "--checkpoint-every", 500]  # Flat out, it would meet bug 1721.
 with Lab() as c:
     os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")
     c.cluster(3)

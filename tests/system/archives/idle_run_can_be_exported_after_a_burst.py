@@ -5,7 +5,6 @@ A run with --rate max and --retain is fed bursts that are longer than its retent
 
 Right: `export` exits 0 each time. Seen: it finds no checkpoint in what is left. With --control the run has a rate."""
 # Bug: 2010
-# Open: always
 import os
 import sys
 import time
