@@ -8,6 +8,7 @@ import re
 import threading
 import time
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -181,6 +182,17 @@ class Cluster:
         return status
 
 
+def _fills_items(given: Any, item_bytes: int) -> bool:
+    """Whether NumPy can make strings of that size of it with nothing added."""
+    if isinstance(given, bytes):
+        return len(given) == item_bytes
+    with contextlib.suppress(TypeError):
+        return memoryview(given).itemsize == item_bytes and np.asarray(given).dtype.kind == "S"
+    if isinstance(given, str) or not hasattr(given, "__len__"):
+        return False
+    return all(_fills_items(piece, item_bytes) for piece in given)
+
+
 class Feed:
     """A connection to one `input` node, which resends by itself after a failure."""
 
@@ -204,8 +216,7 @@ class Feed:
         if isinstance(frames, (bytes, bytearray, memoryview)):
             frames = np.frombuffer(frames, np.uint8)
         given, frames = frames, np.ascontiguousarray(frames)
-        if not is_buffer and frames.dtype.kind in "SU" and not all(
-                isinstance(piece, bytes) and len(piece) == frames.itemsize for piece in np.array(given, object).flat):
+        if not is_buffer and frames.dtype.kind in "SU" and not _fills_items(given, frames.itemsize):
             raise BadInput("the frames have text, or pieces of unequal lengths; join each frame into one `bytes`")
         # Rows of the wrong type would still be whole frames, only twice as many.
         if frames.ndim > 1 and len(frames) and frames[0].nbytes != self._feeder.frame_bytes:

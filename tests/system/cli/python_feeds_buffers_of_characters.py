@@ -4,7 +4,6 @@
 Two whole frames, in which some samples are 0, are in a buffer of ctypes, as a digitiser's C library fills it. In the
 case `rows` each is an array of strings of one length. They must be logged. With --control no sample is 0."""
 # Bug: 2012
-# Open: always
 # Cases: rows
 import ctypes
 import sys
