@@ -52,7 +52,7 @@ std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds, 
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
   const Rounds input{needed.first, std::min({end, rerun.input_end, needed.end})};
   if (host != nullptr && feeds.options.guest) {
-    if (std::string reason = why_host_is_lost(feeds, *host); !reason.empty()) return reason;
+    if (std::string reason = why_input_is_in_doubt(feeds, *host); !reason.empty()) return reason;
     if (std::string reason = obstacle(*host, true, input, reads, feeds.options.guest); !reason.empty()) return reason;
   }
   const std::string reason = obstacle(feeds, true, input, reads);

@@ -8,7 +8,6 @@ compared. Meanwhile the guest is audited.
 Right: the audit waits, or is refused. Seen: it runs on the other version's input, and says `different`. With --control
 both histories are fed the same."""
 # Bug: 1947
-# Open: by timing
 import shutil
 import sys
 
