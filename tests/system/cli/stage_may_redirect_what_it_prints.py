@@ -6,7 +6,6 @@ A stage silences a talkative library in the usual way, with freopen() on `stdout
 Right: `reference` and a cluster give its bytes, as in the last release. Seen: it crashes.
 With --control it leaves `stdout` alone."""
 # Bug: 2013
-# Open: always
 import struct
 import subprocess
 import sys

@@ -7,7 +7,6 @@ On a disk that cannot swap two names, `ms` is killed in the middle of a swap. Th
 Right: it writes the set. Seen: it fails, since `NAME.moved` is in its way. With --control the kill comes a step later.
 """
 # Bug: 2014
-# Open: always
 import os
 import shutil
 import signal
