@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cluster/live_run.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "radio/cli/cluster_feeds.hpp"
 #include "radio/correlator/controller.hpp"
@@ -18,6 +19,12 @@ struct Options {
   std::string orders;
 };
 
+const Plan& plan_with_the_feeds(ClientSession& session) {
+  if (const Plan& plan = session.view().plan(); !plan.options.guest || plan.ended()) return plan;
+  session.of_host().await_observation();
+  return session.of_host().view().plan();
+}
+
 // Connects a controller to a cluster and to the operator.
 class Console {
  public:
@@ -25,6 +32,7 @@ class Console {
       : loop_(session.loop()),
         is_recording_(graph.outputs.empty()),
         correlator_(radio::Correlator::in(graph)),
+        is_live_(is_live_run(plan_with_the_feeds(session), correlator_.observation.start)),
         feeds_(session, correlator_, std::bind_front(&Console::take, this), [this] { controller_.advance(); }),
         controller_(correlator_, feeds_.opener(), say) {
     read_standard_input(began_at);
@@ -55,7 +63,7 @@ class Console {
     if (is_recording_ && words[0] != "missing" && words[0] != "back")
       throw BadInput("a recording takes only `missing` and `back`; give other orders to its guests, with --run");
     radio::Order order = radio::Order::parse(words, correlator_, read_file);
-    order.given_at = given_at;
+    if (is_live_) order.given_at = given_at;  // The clock says nothing of where a recording has got to.
     return order;
   }
 
@@ -104,6 +112,7 @@ class Console {
   Loop& loop_;
   bool is_recording_;
   const radio::Correlator correlator_;
+  bool is_live_;
   ClusterFeeds feeds_;
   radio::Controller controller_;
   std::vector<radio::Order> from_file_;

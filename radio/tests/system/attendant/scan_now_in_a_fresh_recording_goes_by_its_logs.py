@@ -4,7 +4,6 @@
 A recording that was made five minutes ago is fed from files: the first field's, then `scan now`, then the second
 field's. Nothing fails. The second must get its own name and centre. With --control it was made an hour ago."""
 # Bug: 2062
-# Open: always
 import sys
 import time
 
