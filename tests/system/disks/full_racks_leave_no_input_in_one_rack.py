@@ -3,13 +3,14 @@
 `racks.can_lose_one` before you switch a rack off.
 
 Racks a, b and c have 3, 2 and 2 machines. Rack c restarts once, so that some input is logged as whole copies. Then the
-disks of b and c fill up, and the machines of b that have such a copy get empty disks with no room, one after the other.
-Only a has room for the repair.
+disks of b and c fill up, and the machines of b that have such a copy are lost, one after the other.
+In the case `return` each comes back with an empty disk that has no room. Only a has room for the repair.
 Whenever status says that any rack may be lost, some machine outside a must have each feed's whole copies.
 At the end a is lost if status allows it, and all acknowledged input must be read. With --control no disk fills.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1203
+# Cases: return
 import os
 import shutil
 import subprocess
@@ -100,10 +101,11 @@ with Lab() as lab:
         for victim in victims:
             lab.kill(victim)
             new_disk(victim)
-            fill(victim, leaving=3 << 20)
-            lab.start(victim)
-            need(until(lambda: (seen := lab.status()) and all(m["up"] for m in seen["machines"])), "it did not return")
-            may_lose_a = settled(10)
+            if "return" in sys.argv:
+                fill(victim, leaving=3 << 20)
+                lab.start(victim)
+                need(until(lambda: (seen := lab.status()) and all(m["up"] for m in seen["machines"])), "no return")
+            may_lose_a = settled(30)
             if may_lose_a and not all(map(holders_outside_a, range(len(FEEDS)))):
                 sys.exit("status says that any rack may be lost, but only rack a has some input")
         if not may_lose_a:
