@@ -2,7 +2,6 @@
 """U14: exit code 0 means done. `--help` and `--version` write to a pipe that is full for a moment, and does not block.
 Their text must arrive. With --control the pipe blocks."""
 # Bug: 2018
-# Open: always
 import os
 import subprocess
 import sys
