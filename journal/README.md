@@ -643,7 +643,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1389: `read` failed on a non-blocking pipe](bugs/1389-read-failed-on-a-non-blocking-pipe.md)
 - [1390: a telescope was put on another's site](bugs/1390-a-telescope-was-put-on-anothers-site.md)
 - [1391: `--sample-rate` took no exponent](bugs/1391-sample-rate-took-no-exponent.md)
-- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md) **(open)**
+- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md)
 - [1393: a weighted mean of very short integrations is low](bugs/1393-weighted-mean-is-low.md) **(open)**
 - [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md)
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
@@ -694,7 +694,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1532: A recording that will not fit bars its own repair on empty disks](bugs/1532-long-recording-bars-its-repair.md)
 - [1533: A recording that will not fit bars the smallest replay](bugs/1533-long-recording-bars-a-replay.md)
 - [1545: Two streams of one host that take turns are mixed in the feed](bugs/1545-streams-in-turns-are-mixed.md)
-- [1546: An antenna with a wrong date is never flagged, and stalls the graph](bugs/1546-wrong-date-is-never-flagged.md) **(open)**
+- [1546: An antenna with a wrong date is never flagged, and stalls the graph](bugs/1546-wrong-date-is-never-flagged.md)
 - [1547: An antenna that returns for part of a round stops the flags, and the graph](bugs/1547-part-of-a-round-stops-the-flags.md)
 - [1548: Units and frames in a header behind a `#` were ignored in silence](bugs/1548-units-behind-a-hash-are-ignored.md)
 - [1549: VDIF frames between a lost one and a silence are flagged](bugs/1549-frames-after-a-gap-are-lost-at-a-silence.md)
@@ -711,7 +711,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1606: The first reader ends every agent that cannot start a thread](bugs/1606-first-reader-ends-an-agent-short-of-threads.md)
 - [1607: Three short machines fail a run at its start, though others are idle](bugs/1607-three-short-machines-fail-a-run.md)
 - [1608: A source stays on a machine that cannot start it](bugs/1608-source-stays-on-a-short-machine.md)
-- [1609: An agent that is refused memory ends](bugs/1609-agent-ends-when-short-of-memory.md) **(open)**
+- [1609: An agent that is refused memory ends](bugs/1609-agent-ends-when-short-of-memory.md)
 - [1620: The set that `ms` is writing is not locked, and another program ruins it](bugs/1620-open-set-is-not-locked.md)
 - [1621: In a table that is saved with tabs, an empty cell or a space moves the columns](bugs/1621-empty-cell-between-tabs-moves-columns.md)
 - [1622: `ms` that is killed in a write leaves a set that crashes its readers](bugs/1622-killed-ms-leaves-a-set-that-crashes-readers.md)
@@ -725,12 +725,12 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1630: Packets of the faster path are flagged if the slower fails as it returns](bugs/1630-faster-path-is-dropped-as-the-slower-fails.md)
 - [1631: A heap that lies in two captures is lost, and both exit 0](bugs/1631-heap-is-lost-at-a-seam.md)
 - [1632: A link-local IPv6 group is joined on the wrong interface](bugs/1632-link-local-group-is-joined-elsewhere.md)
-- [1633: A guest that begins near round 0 has integrations from before its `--from`](bugs/1633-early-guest-repeats-integrations.md) **(open)**
+- [1633: A guest that begins near round 0 has integrations from before its `--from`](bugs/1633-early-guest-repeats-integrations.md)
 - [1634: `ms` that is restarted twice in a scan leaves a copy of it for good](bugs/1634-restarted-ms-leaves-copies.md)
 - [1635: `ms` gives a failed run's unfinished scan its final name](bugs/1635-failed-runs-scan-gets-its-name.md)
 - [1636: `feed --vdif` drops a frame that overtakes five others near the end, and exits 0](bugs/1636-frame-that-overtakes-near-the-end-is-dropped.md)
 - [1637: The units of a table that astropy has saved are ignored](bugs/1637-units-of-an-astropy-table-are-ignored.md)
-- [1638: A late guest's beam file begins with samples from stages that have not settled](bugs/1638-guests-beam-begins-unsettled.md) **(open)**
+- [1638: A late guest's beam file begins with samples from stages that have not settled](bugs/1638-guests-beam-begins-unsettled.md)
 - [1640: After one reboot, a replay's output is no longer computed again from pinned input](bugs/1640-reboot-puts-a-replays-pin-out-of-reach.md)
 - [1641: A replay of a run that has forked is audited, and computed again, from the other history's input](bugs/1641-replay-takes-a-forked-runs-other-input.md)
 - [1642: A guest's output is not computed again once its host has trimmed its start](bugs/1642-guests-output-is-not-made-again.md)
@@ -750,25 +750,106 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1676: Among seven machines a feed no longer went on when a third was back](bugs/1676-feed-of-seven-waits-for-a-fourth.md)
 - [1677: Former coordinators that went on alone are taken to hide no input](bugs/1677-former-coordinators-hide-input.md)
 - [1678: A recovered run goes on without a pin, and trims its rounds](bugs/1678-recovered-run-trims-past-a-hidden-pin.md)
-- [1679: A group that was set aside never takes over](bugs/1679-group-set-aside-never-takes-over.md) **(open)**
+- [1679: A group that was set aside never takes over](bugs/1679-group-set-aside-never-takes-over.md)
 - [1680: A machine that has just joined releases a pledge](bugs/1680-a-spare-releases-a-pledge.md)
-- [1681: A recording that is given another rate loses its room to a later one](bugs/1681-another-rate-forfeits-a-claim.md) **(open)**
-- [1682: A forced seal undoes a confirmed stop](bugs/1682-forced-seal-undoes-a-stop.md) **(open)**
-- [1690: A capture exits 0 though the packets of its second route were left out](bugs/1690-fragments-by-another-route-pass.md) **(open)**
+- [1681: A recording that is given another rate loses its room to a later one](bugs/1681-another-rate-forfeits-a-claim.md)
+- [1682: A forced seal undoes a confirmed stop](bugs/1682-forced-seal-undoes-a-stop.md)
+- [1690: A capture exits 0 though the packets of its second route were left out](bugs/1690-fragments-by-another-route-pass.md)
 - [1691: A recording that begins over a minute early is flagged while it is read slowly](bugs/1691-slow-early-recording-is-flagged.md)
-- [1692: When all pipes stall, a frame that was only overtaken is flagged](bugs/1692-stalled-pipe-loses-an-overtaken-frame.md) **(open)**
-- [1693: Sound tables are refused for their tabs, or for a harmless comment](bugs/1693-sound-tables-are-refused.md) **(open)**
-- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md) **(open)**
+- [1692: When all pipes stall, a frame that was only overtaken is flagged](bugs/1692-stalled-pipe-loses-an-overtaken-frame.md)
+- [1693: Sound tables are refused for their tabs, or for a harmless comment](bugs/1693-sound-tables-are-refused.md)
+- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md)
 - [1695: Python's `feed` pads a short frame in a deque, and acknowledges it](bugs/1695-python-pads-a-deque.md)
 - [1696: Two bad frame numbers cost the rest of a live second, or of a capture](bugs/1696-two-bad-frame-numbers-cost-sound-packets.md)
-- [1697: SIGTERM soon after a step back drops the sound packets since, with exit code 0](bugs/1697-sigterm-drops-packets-that-await-a-rival.md) **(open)**
+- [1697: SIGTERM soon after a step back drops the sound packets since, with exit code 0](bugs/1697-sigterm-drops-packets-that-await-a-rival.md)
 - [1710: The import of a late guest serves rounds that the guest never had](bugs/1710-import-has-rounds-before-its-guest.md)
 - [1711: A run that is done before its stage's crashes fail it cannot be audited](bugs/1711-done-run-with-a-crash-cannot-be-audited.md)
-- [1712: `reference` fails on a non-blocking pipe](bugs/1712-reference-fails-on-a-non-blocking-pipe.md) **(open)**
-- [1713: A waiting guest raises TidelockStalled if its host was fed in advance](bugs/1713-guest-with-early-input-is-called-stalled.md) **(open)**
-- [1714: The export of a late guest's import audits as different](bugs/1714-export-of-a-guests-import-is-different.md) **(open)**
-- [1720: A short capture of a slightly higher rate is logged stretched](bugs/1720-slightly-higher-rate-passes-in-a-short-capture.md) **(open)**
+- [1712: `reference` fails on a non-blocking pipe](bugs/1712-reference-fails-on-a-non-blocking-pipe.md)
+- [1713: A waiting guest raises TidelockStalled if its host was fed in advance](bugs/1713-guest-with-early-input-is-called-stalled.md)
+- [1714: The export of a late guest's import audits as different](bugs/1714-export-of-a-guests-import-is-different.md)
+- [1720: A short capture of a slightly higher rate is logged stretched](bugs/1720-slightly-higher-rate-passes-in-a-short-capture.md)
 - [1721: An idle run may not be trimmed after a burst](bugs/1721-idle-run-is-not-trimmed-after-a-burst.md) **(open)**
 - [1752: A log on two machines waits for the slow one, though a third is back](bugs/1752-successor-waits-for-a-slow-pair.md)
 - [1790: A forked save replaced a stage's handler of SIGCHLD](bugs/1790-forked-save-replaces-a-stages-handler.md)
 - [1850: Status counted rounds that were never saved, in a failure long after a recovery](bugs/1850-unsaved-records-count-long-after-a-recovery.md)
+- [1900: One machine that is short of processes fails a run whose stage has threads](bugs/1900-short-machine-fails-a-threaded-stage.md)
+- [1901: A stage's wait() reaps the copy that saves it, and other bytes are saved](bugs/1901-stage-reaps-the-copy-that-saves-it.md)
+- [1902: A rack that is cut off takes over, and the run stands](bugs/1902-cut-off-rack-takes-over.md)
+- [1903: A coordinator that is cut off from most workers stays, and the run stands](bugs/1903-coordinator-keeps-too-few-workers.md)
+- [1904: A partition is settled in favour of a full disk, and the run stands](bugs/1904-partition-favours-a-full-disk.md)
+- [1905: A source stays on a machine that can start only its keeper](bugs/1905-source-stays-where-only-its-keeper-starts.md)
+- [1906: Three machines that are short of memory fail a run, though others are idle](bugs/1906-three-small-machines-fail-a-run.md)
+- [1907: The slow head of a run's only feed is never replaced](bugs/1907-only-feeds-slow-head-stays.md) **(open)**
+- [1908: An output's head that loses only large packets is never replaced](bugs/1908-outputs-head-that-loses-large-packets-stays.md) **(open)**
+- [1909: A pin keeps output that cannot be computed again, and that then bars a drain](bugs/1909-pins-first-output-cannot-be-made-again.md) **(open)**
+- [1910: A thin feed hides that its head's other feed commits nothing](bugs/1910-thin-feed-hides-a-stalled-one.md) **(open)**
+- [1911: One source that lacks descriptors has sound ones killed](bugs/1911-source-short-of-descriptors-has-others-killed.md)
+- [1912: A pool of threads that aborts on one short machine still fails the run](bugs/1912-thread-pool-aborts-on-a-short-machine.md)
+- [1920: A sound recording is flagged while its first second is read slowly](bugs/1920-slow-recordings-first-second-is-flagged.md)
+- [1921: A stream that marks the end of each second invalid is dropped whole](bugs/1921-blanked-stream-is-dropped.md)
+- [1922: A failure in the cluster makes `scan now` take effect in the past](bugs/1922-outage-backdates-scan-now.md)
+- [1923: A file of gains puts the next scan off](bugs/1923-file-of-gains-puts-a-scan-off.md) **(open)**
+- [1924: A dump that is waiting overwrites another's finished files](bugs/1924-two-dumps-spoil-a-file.md)
+- [1925: One antenna's flags put a guest `--from now` off](bugs/1925-one-antenna-puts-a-guest-off.md)
+- [1926: A wrong sample rate passes for a whole night](bugs/1926-wrong-rate-passes-for-good.md)
+- [1927: One bad frame number ends `feed --vdif`](bugs/1927-one-bad-frame-number-ends-a-recording.md)
+- [1928: A run that is stopped before its stage's crashes fail it cannot be audited](bugs/1928-stopped-run-with-a-crash-cannot-be-audited.md)
+- [1929: Python's `feed` still pads a short frame, and acknowledges it](bugs/1929-python-pads-nested-rows.md)
+- [1930: After an outage in a capture, a few late packets cost the sound ones, with exit code 0](bugs/1930-late-packets-spoil-a-jumps-trial.md)
+- [1931: Two `operate` commands, each with a missing antenna, wait for each other](bugs/1931-two-operators-wait-for-each-other.md)
+- [1932: `ms` gives the rest of a scan its final name if it comes from a pipe](bugs/1932-piped-ms-names-half-a-scan.md)
+- [1933: An audit of an interrupted recording's folder starts its receivers, and deletes the night](bugs/1933-audit-deletes-an-interrupted-night.md)
+- [1934: `operate` exits 0 though it refused an order](bugs/1934-operate-forgets-a-refused-order.md)
+- [1940: A guest's export has the input of its host's other version](bugs/1940-guests-export-has-the-other-versions-input.md)
+- [1941: A fork bars a guest of rounds that both versions share](bugs/1941-fork-bars-a-guest-of-shared-rounds.md)
+- [1942: A recording reopens short beside a guest that has used later rounds](bugs/1942-guests-output-is-no-evidence.md)
+- [1943: After a restart, a guest misses that its host was sealed short](bugs/1943-restarted-guest-misses-a-short-seal.md)
+- [1944: Deleting a fork gives its checkpoints to the run](bugs/1944-deleted-forks-checkpoints-go-to-the-run.md)
+- [1945: The last release opens a new folder, and spoils its late guests](bugs/1945-last-release-spoils-a-new-folder.md)
+- [1946: An agent with --no-encrypt joins a cluster that encrypts](bugs/1946-agent-without-a-cipher-joins.md)
+- [1947: An ended guest is audited on other input while its host's fork is compared](bugs/1947-ended-guest-is-audited-during-a-comparison.md)
+- [1960: The first seconds of a new sample rate are logged at the old one](bugs/1960-first-seconds-of-a-new-rate-are-logged.md) **(open)**
+- [1961: A stream whose rate falls during the night is logged at the wrong times for good](bugs/1961-lower-rate-in-the-night-goes-unseen.md)
+- [1962: A packet that is overtaken by many across two files is flagged](bugs/1962-packet-far-overtaken-at-a-seam-is-flagged.md) **(open)**
+- [1963: A source with a wrong date stalls a run that was submitted after its start](bugs/1963-wrong-date-stalls-a-late-run.md) **(open)**
+- [1965: A feed that waits loses the sky](bugs/1965-feed-that-waits-loses-the-sky.md)
+- [1966: A run that waits keeps its port from a new run](bugs/1966-waiting-run-keeps-the-port.md)
+- [1970: A comment such as `# in feet` is ignored](bugs/1970-unit-with-no-subject-is-ignored.md)
+- [1971: A `#` in a spreadsheet's cell drops the rest of its row](bugs/1971-spreadsheets-hash-starts-a-comment.md)
+- [1972: A beam cannot be named for a northern pulsar](bugs/1972-northern-pulsar-is-no-name-for-a-beam.md)
+- [1973: A leap second during a run is not in its times](bugs/1973-leap-second-is-not-in-the-times.md)
+- [1974: Two `ms` with one `--to` ruin each other's set](bugs/1974-two-ms-ruin-one-set.md)
+- [1980: A disk that returns after `seal --accept-loss` closes the feed](bugs/1980-returning-disk-closes-a-feed.md)
+- [1981: A sound snapshot on disk is replaced by one that has rotted in memory](bugs/1981-sound-snapshot-is-replaced-by-a-rotten-one.md)
+- [1985: An etcd from before a fork brings its run back empty, and the fork is deleted](bugs/1985-old-etcd-deletes-a-fork.md)
+- [1986: A replay that trimming has overtaken is accepted, and then fails](bugs/1986-overtaken-replay-is-accepted.md)
+- [1987: A sound machine is set aside for missing one that is silent](bugs/1987-sound-machine-blamed-for-a-silent-one.md)
+- [2010: An idle run cannot be exported after a burst](bugs/2010-idle-run-cannot-be-exported.md)
+- [2011: An idle run cannot be audited after a burst](bugs/2011-idle-run-cannot-be-audited.md) **(open)**
+- [2012: Python's `feed` refuses a buffer of characters that has a zero](bugs/2012-python-refuses-a-buffer-with-zeros.md)
+- [2013: A stage that calls `freopen` on `stdout` crashes](bugs/2013-freopen-crashes-a-stage.md)
+- [2014: What a killed `ms` leaves on NFS makes the next one fail](bugs/2014-leftover-bars-ms-on-nfs.md)
+- [2015: A run fails when its machine dies, if the next three are short of memory](bugs/2015-three-small-machines-fail-a-running-run.md) **(open)**
+- [2016: After a fork, a feed that a guest does not read bars it](bugs/2016-another-feed-bars-a-guest-of-shared-rounds.md) **(open)**
+- [2017: Two agents with --no-encrypt take over a cluster that encrypts](bugs/2017-agents-without-a-cipher-take-over.md) **(open)**
+- [2018: `--help` and `--version` print nothing on a full pipe that does not block](bugs/2018-help-is-lost-on-a-full-pipe.md)
+- [2030: A receiver logs the spool of another station](bugs/2030-spool-of-another-station.md) **(open)**
+- [2031: A receiver with `--dir` gives up after its hold, though it has a spool](bugs/2031-receiver-leaves-a-stopped-folder.md) **(open)**
+- [2032: A stop makes the cluster forget where a spool is](bugs/2032-stop-forgets-a-spool.md) **(open)**
+- [2033: Lone packets are not fetched from the standby's spool](bugs/2033-lone-packets-after-a-wait.md) **(open)**
+- [2035: A deaf receiver is not replaced while its feed waits](bugs/2035-deaf-stand-in.md) **(open)**
+- [2036: A mistyped command deletes the spool](bugs/2036-mistyped-command-deletes-a-spool.md) **(open)**
+- [2037: An agent's restart while its spool is being logged loses the rest](bugs/2037-restart-while-a-spool-is-logged.md) **(open)**
+- [2038: A short spool is not awaited for ten seconds](bugs/2038-short-spool-is-not-awaited.md) **(open)**
+- [2039: The waits for a standby add up, so a flapping antenna falls ever further behind](bugs/2039-waits-for-a-standby-add-up.md) **(open)**
+- [2040: A former source that dies leaves its spool unlogged](bugs/2040-former-receiver-is-not-restarted.md) **(open)**
+- [2041: A power cut loses the earlier of two spools](bugs/2041-power-cut-loses-the-first-spool.md) **(open)**
+- [2050: `recover` called an etcd current that had just been put back](bugs/2050-recover-calls-an-old-etcd-current.md)
+- [2060: A sound table is refused for a comment about something that is in no column](bugs/2060-unit-of-something-else-refuses-a-table.md) **(open)**
+- [2061: After an earlier outage, one silent antenna cuts a guest `--to now` short](bugs/2061-old-flags-cut-a-guest-short.md) **(open)**
+- [2062: In a recording of under ten minutes ago, `scan now` is put off to the clock's time](bugs/2062-scan-now-in-a-fresh-recording.md)
+- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md) **(open)**
+- [2064: A recording that lacks the end of each second is refused whole](bugs/2064-recording-without-each-seconds-end-is-refused.md) **(open)**
+- [2065: A digitiser of 4 bits that saturates at -7 and +7 loses 7% of the flux](bugs/2065-clipping-at-7-costs-flux.md) **(open)**
+- [2066: The beam of a guest that begins near round 0 lacks the start of its span](bugs/2066-early-guests-beam-lacks-its-start.md) **(open)**
+- [2067: A comment such as `# positions in feet (accuracy 0.1)` is ignored](bugs/2067-a-word-nearby-hides-a-unit.md) **(open)**

@@ -17,7 +17,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint8_t kWireVersion = 11;
+inline constexpr std::uint8_t kWireVersion = 12;
 inline constexpr std::size_t kLaneCount = static_cast<std::size_t>(Lane::shared_log) + 1;
 
 // Whether a connection closed for a reason that another try cannot cure: a wrong key, another wire version, or a peer
