@@ -212,7 +212,7 @@ Report Agent::make_report() {
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   std::vector<MachineId> silent;
-  bool has_stalled_feed = false;
+  bool has_stalled_log = false;
   for (auto& [run, share] : shares_) {
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
@@ -221,12 +221,15 @@ Report Agent::make_report() {
     for (const TrunkLag& trunk : of_run->trunks) {
       if (trunk.silent || trunk.unanswered) silent.push_back(trunk.peer);
     }
-    has_stalled_feed |= of_run->commit_wait_ms.value_or(0) * 1ms > kStalledCommit;
+    for (const Holding& holding : of_run->holdings) {
+      const Head* head = share.logs().head(holding.log);
+      has_stalled_log |= head != nullptr && head->commit_wait() > kStalledCommit;
+    }
     report.runs[run] = std::move(*of_run);
   }
   keep_room();
   prober_.suspect(std::move(silent));
-  prober_.note_stalled_feed(has_stalled_feed);
+  prober_.note_stalled_log(has_stalled_log);
   return report;
 }
 

@@ -140,7 +140,7 @@ void Prober::ping_all() {
     if (peer.unanswered == 0) peer.previous.reset();
     if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
     // A path may lose only large packets. So where work stands a ping fills one, as do all after it until an answer.
-    const bool stands = has_stalled_feed_ || std::ranges::count(suspects_, id) > 0;
+    const bool stands = has_stalled_log_ || std::ranges::count(suspects_, id) > 0;
     peer.stood_for = stands ? peer.stood_for + 1 : 0;
     peer.gets_large_pings =
         (peer.gets_large_pings && peer.unanswered > 0) || peer.stood_for % kPingsPerCheck == kPingsOfAStall;

@@ -25,7 +25,7 @@ class Prober {
   void also_watch(MachineId peer);
   // The peers whose trunks are silent just now.
   void suspect(std::vector<MachineId> peers) { suspects_ = std::move(peers); }
-  void note_stalled_feed(bool is_so) { has_stalled_feed_ = is_so; }  // One that this machine heads gets no quorum.
+  void note_stalled_log(bool is_so) { has_stalled_log_ = is_so; }  // One that this machine heads gets no quorum.
   std::vector<Incarnation> unreachable() const;
   void say_yes(ConnectionPtr connection);  // Once, as to a ping.
 
@@ -59,7 +59,7 @@ class Prober {
   std::map<MachineId, Peer> peers_;
   std::set<MachineId> guarded_;  // Those that it watches as a sentry.
   std::vector<MachineId> suspects_;
-  bool has_stalled_feed_ = false;
+  bool has_stalled_log_ = false;
   std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
   Sessions<Caller> callers_;

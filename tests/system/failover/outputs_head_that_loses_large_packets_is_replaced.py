@@ -7,7 +7,6 @@ A graph has thin links, and an output of 4 KB frames. Of five machines, the outp
 Right: its work goes to another machine. Seen: nothing more is saved for as long as that lasts. With --control the links
 have frames of 4 KB too."""
 # Bug: 1908
-# Open: always
 import os
 import shutil
 import subprocess

@@ -7,7 +7,6 @@ bytes to and from the others, as when its switch is restarted without jumbo fram
 Right: its work goes to another machine. Seen: the wide feed takes nothing for as long as that lasts. With --control
 both feeds have frames of 4 KB."""
 # Bug: 1910
-# Open: always
 import os
 import shutil
 import subprocess
