@@ -48,6 +48,10 @@ class RunReports {
   bool is_late(MachineId id) const { return detector_.is_late(id); }
   bool is_missed(MachineId id) const { return detector_.is_missed(id); }
   bool is_doubted(MachineId id) const { return detector_.is_doubted(id); }
+  Duration longest_stall(MachineId id) const {  // Of its disk just now, or of its agent lately.
+    const Report* report = detector_.latest(id);
+    return report != nullptr ? std::max<Duration>(report->disk_wait(), report->stall_ms * 1ms) : 0s;
+  }
   bool can_write(MachineId id) const;  // It is up, and its disk has room and answers.
   std::optional<std::uint64_t> free_bytes(MachineId id) const {
     return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;

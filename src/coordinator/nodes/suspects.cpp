@@ -120,6 +120,7 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   Signs signs = find_signs(plan, reports, pace, elapsed);
   add_laggards(signs, laggards, plan, reports);
   add_slow_paths(signs, plan, reports, pace);
+  add_slow_head(signs, plan, reports, pace);
 
   // A failover empties the buffers, which proves nobody innocent.
   for (auto& [suspect, guilt] : guilt_) {
@@ -230,6 +231,14 @@ void Suspects::add_slow_paths(Signs& signs, const Plan& plan, const RunReports& 
     if (!is_recovering(id, plan) && (!has_nodes || has_better_spare(id, plan, reports)))
       signs[{id, Symptom::network}] = {plan.report_period() / 2, INFINITY};
   }
+}
+
+// It has been compared with no other, so any other sign comes first, and this one must last.
+void Suspects::add_slow_head(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace) {
+  const MachineId id = slow_heads_.update(plan, reports, pace.due_rate(), *updated_at_);
+  const bool has_others = std::ranges::any_of(signs, [](const auto& entry) { return entry.second.harm > 0; });
+  if (id != kNoMachine && !has_others && !is_recovering(id, plan) && has_better_spare(id, plan, reports))
+    signs[{id, Symptom::network}] = {kPatienceIfNeverFaster, 1};
 }
 
 // One of which nothing bad is known, and which has fewer feeds or has been seen to idle.

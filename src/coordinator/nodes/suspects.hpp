@@ -13,6 +13,7 @@
 
 #include "cluster/plan.hpp"
 #include "coordinator/facts/run_reports.hpp"
+#include "coordinator/feeds/slow_heads.hpp"
 #include "coordinator/feeds/slow_paths.hpp"
 #include "coordinator/nodes/pace.hpp"
 #include "core/fading_peak.hpp"
@@ -49,6 +50,7 @@ class Suspects {
   void add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
                     const RunReports& reports) const;
   void add_slow_paths(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace);
+  void add_slow_head(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace);
   void follow_recoveries(const Plan& plan, Time now);
   bool is_recovering(MachineId id, const Plan& plan) const;
   std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports, Time now);
@@ -64,6 +66,7 @@ class Suspects {
   std::map<MachineId, MovingAverage> backlogs_;  // In percent, for as long as each is telling.
   std::map<MachineId, Readiness> readiness_;     // Of its present cell.
   SlowPaths slow_paths_;
+  SlowHeads slow_heads_;
   Generation generation_ = 0;
   std::map<MachineId, Time> recovering_until_;  // Of the cells that have lately gone back.
   FadingPeak others_round_trip_us_{1s};         // On a noisy network the quiet moments are no measure.

@@ -6,7 +6,6 @@ One feed is recorded on four machines. The card of its head then sends only a qu
 Right: another machine becomes the head, and the feed keeps its rate. Seen: the head stays, and the feed falls behind
 for as long as that lasts. With --control the operator drains that machine."""
 # Bug: 1907
-# Open: always
 import os
 import shutil
 import subprocess
