@@ -1,10 +1,14 @@
 # 1909: A pin keeps output that cannot be computed again, and that then bars a drain
 
-**Open.** A recording with `--retain` has a pin of rounds 1,700 to 2,600. Every copy of its output is erased. The rest comes back, but rounds 1,500 to 1,531 stay lost. Status is never clean again, and `drain` exits 1 and advises deleting the run.
+**How it showed.** A recording with `--retain` has a pin of rounds 1,700 to 2,600. Every copy of its output is erased. The rest comes back, but rounds 1,500 to 1,531 stay lost. Status is never clean again, and `drain` exits 1 and advises deleting the run.
 
 **Promise.** Output that loses every copy is computed again, also within a pin.
 
 **Cause.** `Pin::held` begins at the cut for every log. A node starts from that cut only at the cut plus its offset, so the pin keeps output that nobody asked for and nothing can make again. The oldest rounds within the retention of a run that has ended stay lost likewise, up to its first record.
+
+**Fix.** Once such rounds are lost, and lie in no pin's span, they count as trimmed. A pin's record is now wanted for the pin's own sake, and not only because some log has its round.
+
+**Cost.** None. Rounds within the retention were asked for, so those that cannot be made again are still called lost.
 
 **Test.** `tests/system/logs/pin_keeps_no_output_that_cannot_be_made_again.py`.
 

@@ -104,6 +104,9 @@ RoundSet Plan::stretches_wanted() const {
     wanted.add({first_from(log.trimmed), kUnfinished});
     for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
   }
+  for (const auto& [label, pin] : pins) {
+    if (pin.cut) wanted.add({first_from(*pin.cut), first_from(*pin.cut + 1)});
+  }
   const RoundSet whole = wanted;
   for (const Rounds run : whole.runs()) wanted.add(partial_records(run));
   return wanted;

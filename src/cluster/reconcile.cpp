@@ -425,8 +425,13 @@ void absorb_orders_of_fork(Plan& plan, Plan fork) {
     return std::ranges::all_of(plan.logs, [&](const LogLayout& log) { return log.keeps(rounds); });
   };
   for (auto& [name, pin] : fork.pins) {
-    if (!is_kept(pin.span)) pin.span.first = first;
-    if (!is_kept(pin.held)) pin.held.first = std::min(first, pin.span.first), pin.cut.reset();
+    const bool is_whole = is_kept(pin.span);
+    if (!is_whole) pin.span.first = first;
+    const auto is_left = [&, &pin = pin](const LogLayout& log) {
+      return log.keeps(log.is_feed ? pin.held : pin.held.within({pin.span.first, kForever}));
+    };
+    if (!is_whole || !std::ranges::all_of(plan.logs, is_left))
+      pin.held.first = std::min(first, pin.span.first), pin.cut.reset();
   }
   std::erase_if(fork.pins, [&](const auto& entry) {
     const Pin& pin = entry.second;

@@ -66,4 +66,16 @@ void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_st
   }
 }
 
+RoundSet lead_ins(const Plan& plan, Round offset) {
+  RoundSet rounds;
+  for (const auto& [name, pin] : plan.pins) {
+    if (pin.held.first > 0) rounds.add({pin.held.first, pin.held.first + offset});
+  }
+  for (const auto& [name, pin] : plan.pins) {
+    rounds.remove(pin.span);
+    rounds.remove(pin.held.within({pin.held.first > 0 ? pin.held.first + offset : 0, kForever}));
+  }
+  return rounds;
+}
+
 }  // namespace tidelock

@@ -13,4 +13,8 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallb
 // is on enough disks, which matters for rounds that were still to come, and back if its own is on no disk at all.
 void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing);
 
+// A pin holds every log from its cut on, but a node starts from that cut only `offset` rounds later. Those of its
+// output's rounds between that no pin was asked to keep: nothing can make them again, and nothing needs them.
+RoundSet lead_ins(const Plan& plan, Round offset);
+
 }  // namespace tidelock

@@ -107,8 +107,12 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.ended() || plan.unproven ? reports.all_in()
                                     : ties.may_trim && trimmer_.trim(plan, reports, ties.held, loop_.now()))
     plan.retained = cuts_.retained();
-  for (LogLayout& log : plan.logs) {
-    if (!log.borrowed && !log.pinned.empty()) log.trim(0, ties.held);
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    LogLayout& log = plan.logs[id];
+    if (log.borrowed || log.pinned.empty()) continue;
+    log.trim(0, ties.held);
+    if (!log.is_feed && !log.lost.empty())
+      log.pinned.remove(log.lost.within(lead_ins(plan, cuts_.shape().offset[graph_->log(id).node])));
   }
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
   for (auto& [name, pin] : plan.pins) {

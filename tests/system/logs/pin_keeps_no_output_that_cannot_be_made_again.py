@@ -6,7 +6,6 @@ A recording with --retain has a pin that trimming has passed. Every copy of its 
 Right: all that status lists as pinned comes back, and status is clean. Seen: the first rounds of that are called lost
 for as long as the pin stands, and `drain` exits 1. With --control the pin begins at round 0."""
 # Bug: 1909
-# Open: always
 import sys
 
 from support.lab import Lab, log_files, need, power_off, said, until
