@@ -1,0 +1,11 @@
+# 2082: A disk that fills during a partition keeps a sound machine aside
+
+**Open.** Of three machines, the coordinator cannot connect to one, which is set aside. Then the coordinator's disk fills. Nothing more is acknowledged, though the other two have room and reach each other. It is [1904](1904-partition-favours-a-full-disk.md) with the faults in the other order.
+
+**Promise.** The graph runs, with no operator, while two machines reach each other and have disks with room.
+
+**Cause.** `Partitions::update` ranks by `machine.up` before `disk_full`, and the machine that it has set aside is not up.
+
+**Test.** `tests/system/failover/disk_that_fills_in_a_partition_gives_way.py`.
+
+**Found by** a tester of the core's fixes.
