@@ -32,11 +32,13 @@ FingerprintSender::FingerprintSender(Loop& loop, Network& network, const Plan& p
 }
 
 // Sealed rounds were made by earlier cells, and this one's are no evidence of those. While the tail's machines are
-// away, any round may turn out to be such a one.
+// away, or have restarted and may have lost it, any round may turn out to be such a one.
 void FingerprintSender::send(Rounds rounds) {
   const Tail& tail = plan_.logs[subject_.log].tail;
-  const auto is_up = [&](const Member& member) { return plan_.machines[member.machine].up; };
-  if (std::ranges::none_of(tail.ensemble.members, is_up)) return;
+  const auto has_stayed = [&](const Member& member) {
+    return plan_.machines[member.machine].up && plan_.member(member.machine) == member;
+  };
+  if (std::ranges::none_of(tail.ensemble.members, has_stayed)) return;
   for (rounds.first = std::max(rounds.first, tail.first); !rounds.empty();) {
     const StretchId stretch = subject_.stretches.containing(rounds.first);
     const Round end = std::min(rounds.end, subject_.stretches.end_of(stretch));

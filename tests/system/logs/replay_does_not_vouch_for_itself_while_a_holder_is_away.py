@@ -7,7 +7,6 @@ stays off for a while, with a sound copy. The others come back with empty disks.
 Right: no read gives other bytes. Seen: every saved round has other bytes, also once that holder is back. With --control
 only the holders lose their power."""
 # Bug: 2084
-# Open: by timing
 import shutil
 import subprocess
 import sys
