@@ -112,6 +112,8 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)
 - [The cluster starts the receivers](observatory/sources.md)
 - [Drawing heads to their senders](observatory/drawing-heads.md)
+- [A feed that waits keeps the sky](observatory/a-feed-that-waits.md)
+- [The defaults of a night](observatory/defaults-of-a-night.md)
 
 **Archives**
 
