@@ -18,6 +18,14 @@ const Texts kOtherMatters = words_of(
     "accuracy precision resolution error errors uncertainty uncertainties rms residuals cable cables fibre fibres "
     "fiber "
     "fibers delay delays diameter diameters size sizes wavelength duration durations loss attenuation snr");
+// A table of corrections has these in its columns: "gain error", "phase delay".
+const Texts kCorrected = words_of("gain gains amplitude amp phase phases");
+const Texts kFaults = words_of("error errors residuals delay delays loss attenuation");
+const Texts kWholeTables = words_of(
+    "layout array antennas dishes stations pads locations position enu xyz surveyed measured schedule scans fields "
+    "sources targets pointings corrections solutions table file column columns rows");
+const Texts kProjects = words_of("project proposal programme program science");
+const Texts kSkyAdjectives = words_of("galactic ecliptic apparent");
 // After a unit or a frame, these make it part of a name.
 const Texts kDescribed = words_of(
     "accuracy precision resolution level wave band plane centre center bulge halo pole survey clusters pulsars "
@@ -42,7 +50,8 @@ struct Term {
   Texts attached = {};
   bool is_in_brackets = false;
   std::size_t clause = 0;
-  bool follows_stop = false;  // Or a colon, a comma or a dash.
+  bool follows_stop = false;   // Or a colon, a comma or a dash.
+  bool follows_colon = false;  // Or an equals sign.
 };
 
 std::vector<Term> terms_of(const std::string& text) {
@@ -69,7 +78,8 @@ std::vector<Term> terms_of(const std::string& text) {
                          {words.begin() + 1, words.end()},
                          is_in_brackets,
                          clause,
-                         at > 0 && std::strchr(".:,;-", parts[at - 1].back()) != nullptr});
+                         at > 0 && std::strchr(".:,;-", parts[at - 1].back()) != nullptr,
+                         at > 0 && std::strchr(":=", parts[at - 1].back()) != nullptr});
       }
       if (parts[at].ends_with('.')) ++clause;
     }
@@ -77,12 +87,22 @@ std::vector<Term> terms_of(const std::string& text) {
   return terms;
 }
 
+bool begins_as_year(const Term& term) {
+  const std::size_t digits = std::min(term.written.size(), term.written.find_first_not_of("0123456789"));
+  return digits == 4 && (term.word.starts_with("19") || term.word.starts_with("20"));
+}
+
 // Any number but a column's own, or a year.
 bool is_value(const Term& term) {
-  const std::size_t digits = std::min(term.written.size(), term.written.find_first_not_of("0123456789"));
-  const bool is_year = digits == 4 && (term.word.starts_with("19") || term.word.starts_with("20"));
-  return begins_as_number(term.written) && term.word.size() > 1 && !is_year;
+  return begins_as_number(term.written) && term.word.size() > 1 && !begins_as_year(term);
 }
+
+bool is_date(const Term& term) {
+  const auto divides = [](char each) { return each == '.' || each == '/' || each == '-'; };
+  return begins_as_year(term) || std::count_if(term.written.begin() + 1, term.written.end(), divides) > 1;
+}
+
+bool is_plural(const std::string& word) { return word == "feet" || (word.size() > 2 && word.ends_with('s')); }
 
 class Comment {
  public:
@@ -145,6 +165,12 @@ class Comment {
     return other < terms_.size() && terms_[other].clause == terms_[at].clause ? terms_[other].word : "";
   }
   std::string word_before(std::size_t at) const { return beside(at, has(kArticles, beside(at, -1)) ? -2 : -1); }
+  // The next word, if no bracket or stop comes between.
+  std::string word_joined_to(std::size_t at) const {
+    if (beside(at, 1).empty()) return "";
+    const Term& next = terms_[at + 1];
+    return next.follows_stop || next.is_in_brackets != terms_[at].is_in_brackets ? "" : next.word;
+  }
   bool says(const char* word) const { return words_.contains(word); }
 
   // A title names no column in "phase per antenna and channel", "Dec 2026" or "the east and west arms".
@@ -162,6 +188,7 @@ class Comment {
     const std::size_t titles = named_.size() + others_;
     if (std::ranges::count_if(terms_, is_value) > 1) return false;
     const auto is_title = [&](const Term& term) { return term.word == "name" || columns_[&term - terms_.data()]; };
+    if (terms_.size() == 2 && terms_[0].word == "phase" && word_joined_to(0) == "gains") return false;  // One noun.
     if (titles == 2 && !is_among_rows_ && std::ranges::all_of(terms_, is_title)) return true;
     return has_unknown_title() || (titles >= 3 && terms_.size() <= (is_among_rows_ ? titles + 1 : 3 * titles));
   }
@@ -191,6 +218,24 @@ class Comment {
            !std::ranges::all_of(each.term->attached, says_nothing);
   }
 
+  bool is_other_matter(std::size_t at) const {
+    return has(kOtherMatters, terms_[at].word) && !(has(kFaults, terms_[at].word) && has(kCorrected, beside(at, -1)));
+  }
+
+  // In a clause that names no column: "longest baseline in km: 2.3", "names are B1950", "project: galactic outflows".
+  bool has_own_subject(std::size_t at) const {
+    const Term& unit = terms_[at];
+    if (beside(at, -1) == "are" && beside(at, -2) == "names") return beside(at, -3) != "and";
+    if (has(kSkyAdjectives, unit.word) && is_plural(word_joined_to(at)))
+      return unit.clause == 0 && has(kProjects, terms_[0].word) && terms_[1].follows_colon;
+    if (beside(at, 1).empty() || !terms_[at + 1].follows_colon) return false;
+    for (std::size_t next = at + 1; next < terms_.size() && terms_[next].clause == unit.clause; ++next) {
+      if (!begins_as_number(terms_[next].written) || is_date(terms_[next])) return false;
+    }
+    const std::string subject = !unit.attached.empty() ? unit.word : beside(at, -1) == "in" ? beside(at, -2) : "";
+    return !subject.empty() && subject != "are" && !begins_as_number(subject) && !has(kWholeTables, subject);
+  }
+
   // A sentence does in "in km", and not in "cable lengths in km".
   bool states_other_unit(bool is_list) const {
     const auto phrase_of = [](const Term& term) { return std::pair(term.clause, term.is_in_brackets); };
@@ -198,15 +243,17 @@ class Comment {
     std::set<std::pair<std::size_t, bool>> about_others;
     for (std::size_t at = 0; at < terms_.size(); ++at) {
       const bool names_values = has(kForAllColumns, terms_[at].word) || (columns_[at] && !columns_[at]->units.empty());
-      if (names_values && !has(kOtherMatters, beside(at, 1))) about_table.insert(phrase_of(terms_[at]));
-      if (has(kOtherMatters, terms_[at].word)) about_others.insert(phrase_of(terms_[at]));
+      if (names_values && (beside(at, 1).empty() || !is_other_matter(at + 1)))
+        about_table.insert(phrase_of(terms_[at]));
+      if (is_other_matter(at)) about_others.insert(phrase_of(terms_[at]));
     }
     const bool is_heading = !is_among_rows_ && terms_.size() <= 2;
     for (std::size_t at = 0; at < terms_.size(); ++at) {
       const Term& term = terms_[at];
-      if (about_others.contains(phrase_of(term)) && !about_table.contains(phrase_of(term))) continue;
+      const bool is_of_another = about_others.contains(phrase_of(term)) || (!is_list && has_own_subject(at));
+      if (is_of_another && !about_table.contains(phrase_of(term))) continue;
       const bool may_be_bare = !about_table.empty() || !is_among_rows_;
-      if (may_be_bare && !has(kOtherMatters, term.word) && has_any(term.attached, reading_.other_units)) return true;
+      if (may_be_bare && !is_other_matter(at) && has_any(term.attached, reading_.other_units)) return true;
       if (!is_other_unit(at)) continue;
       std::size_t first = at;
       while (first > 0 && has(kQualifiers, terms_[first - 1].word)) --first;
@@ -224,9 +271,10 @@ class Comment {
   bool is_other_unit(std::size_t at) const {
     const std::string before = word_before(at);
     if (!has(reading_.other_units, terms_[at].word) || begins_as_number(before) || before == "from") return false;
-    const std::string next = beside(at, 1);
-    if (has(kAmounts, before)) return false;
-    if (has(kDescribed, next) || before == "not" || (before == "in" && beside(at, -2) == "not")) return false;
+    const bool begins_remark = before == "in" && begins_as_number(beside(at, 2));  // "in km accuracy 0.1"
+    const bool stands_alone = is_plural(terms_[at].word) || (begins_remark && !has(kSkyAdjectives, terms_[at].word));
+    if (has(kAmounts, before) || (!stands_alone && has(kDescribed, word_joined_to(at)))) return false;
+    if (before == "not" || (before == "in" && beside(at, -2) == "not")) return false;
     return at >= converted_at_;
   }
 

@@ -82,6 +82,33 @@ TEST(Remarks, AUnitIsTheTablesUnlessItIsSaidOfSomethingElse) {
           "gains per antenna: antenna channel gain phase", "gains by channel, for each antenna"});
 }
 
+TEST(Remarks, AColumnsUnitCountsWhateverFollows) {
+  expect(layout, "a 0 0 0\nb 100 20 0\n",
+         {"positions in feet (accuracy 0.1)", "in km (survey of 1998)", "positions in km - range 0 to 2",
+          "positions in ft: precision unknown", "positions in km accuracy 0.1", "in feet survey of 1998"},
+         {"height errors in mm", "positions (mm precision)", "timed with ns precision", "positions in cm accuracy"});
+  expect(gains, "a 3 0.5 1\n",
+         {"phase delay in radians", "gain error (dB), phase error (rad)", "amplitude errors in percent",
+          "phase in rad (range -pi to pi)"},
+         {"cable loss in dB", "phase rms (rad)", "gain uncertainty in percent"});
+}
+
+TEST(Remarks, AUnitWithASubjectOfItsOwnIsNotTheTables) {
+  expect(layout, "a 0 0 0\nb 100 20 0\n",
+         {"in feet: 2", "layout in feet: 2", "VLA in ns: 27 antennas", "redone in feet: 2026-05-12",
+          "redone in feet: 12.05.2026", "positions in km: 2", "baseline in km: 2.3, positions in feet", "pads (ft): 27",
+          "height in feet: 3400", "these are in feet: 1-3"},
+         {"longest baseline in km: 2.3", "longest baseline in km = 2.3", "origin in ITRF: 5109360 2006852 -3238948",
+          "array centre in ECEF: 5109360.1, 2006852.5, -3238948.1", "extent (km): 8"});
+  expect(
+      schedule, "+0 a 13.5 -20.5\n",
+      {"positions and names are B1950", "names are B1950, positions are B1950", "Project: HI in galactic coordinates",
+       "Project: HI, in galactic", "ra in hours: 12-18", "fields in B1950: 12"},
+      {"LST range in hours: 12-18", "source names are B1950", "Project: HI in galactic outflows"});
+  expect(gains, "a 3 0.5 1\n", {"gain (dB): 0.5", "phase, gains", "phases gains", "phase gains in radians"},
+         {"ripple (dB): 0.5", "flagged data in percent: 3", "phase gains"});
+}
+
 TEST(Remarks, AmongTheRowsOrAfterAHeaderCountToo) {
   EXPECT_THROW(layout("# name east north up\na 0 0 0\n# name north east up\nb 20 100 0\n"), BadInput);
   EXPECT_THROW(layout("name east north up  # all in km\na 0 0 0\n"), BadInput);

@@ -2,7 +2,6 @@
 """A table whose comment gives a column another unit must not be read as if it had none. With --control each comment
 lacks the word in braces."""
 # Bug: 2067
-# Open: always
 import re
 import sys
 

@@ -2,7 +2,6 @@
 """A comment that gives the unit of something that is in no column must change nothing. With --control it is left
 out."""
 # Bug: 2060
-# Open: always
 import sys
 
 from support.lab import START, Lab, ok, said, tl
