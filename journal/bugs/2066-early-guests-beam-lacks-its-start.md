@@ -4,7 +4,13 @@
 
 **Promise.** A guest that is given a span in UTC has all of it in each beam (bug 1243).
 
-**Cause.** New with the fix of 1633. To leave out the earlier integration, `first_round_of_products` puts off the first round of every output, the beams' too.
+**Cause.** To leave out the earlier integration, `rounds_of_products` starts the stages at round 1, so they settle only 0.17 s later. Since the fix of 1638, `beam` gives no unsettled samples. With integrations shorter than that, `first_round_of_products` puts off every output instead, the beams' too.
+
+**What was tried.** The same guest with its stages run from round 0, by `--from 1`. Its beam is then whole, but it has integration 0 too, which is bug [1633](1633-early-guest-repeats-integrations.md) again.
+
+**Why nothing was undone.** Under a steady carrier, 3 of the rounds that `beam` leaves out differed from the night's. Without the fix of 1638 they would pass for a burst, which is worse.
+
+**What a fix needs.** The labeller must know the span while the other stages run from round 0. That takes a new field in a guest's record and in archives. Until then, the night's own beam or `recorrelate --beam` gives those samples.
 
 **Test.** `radio/tests/system/correlator/early_guests_beam_has_all_its_span.py`
 
