@@ -5,6 +5,8 @@
 #include "client/guest_planner.hpp"
 #include "client/present_round.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "log/frame_joiner.hpp"
+#include "log/reader.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -37,10 +39,39 @@ void leave_out_earlier_results(const Graph& graph, Rounds sampled, Guest& guest)
   guest.lead = std::max(guest.lead, guest.from);
 }
 
-Round logged_by_now(const Status& host, const Guest& guest) {
+// One of those committed rounds that has samples. Flags may go on for hours, so it reads only a few frames: the last,
+// then ever further back, and the first.
+std::optional<Round> find_samples(ClientSession& session, const Status& host, LogId feed, Rounds rounds) {
+  LogReader reader(session.view().access(), feed);
+  reader.note_committed(rounds.end);
+  for (Round round = rounds.end, back = 1; round > rounds.first; back *= 2) {
+    round = rounds.end - std::min(back, rounds.count());
+    std::optional<bool> has_samples;
+    reader.read({round, round + 1},
+                [&](const Frames& frames) { has_samples = !frames.records.empty() && !is_flagged(frames.at(round)); });
+    session.run_until([&] { return has_samples.has_value(); }, ClientSession::kPatience);
+    if (!has_samples) {
+      throw Failure(fmt::format("feed {} cannot be read, so `now` is not known; try again, or give a round or a time",
+                                host.logs[feed].name));
+    }
+    if (*has_samples) return round;
+  }
+  return std::nullopt;
+}
+
+Round logged_by_now(ClientSession& session, const Status& host, const Guest& guest) {
   PresentRound present;
   for (const LogStatus& log : host.logs) {
     if (log.is_feed && guest.follows(log.name)) present.add_feed(log.committed, log.flagged);
+  }
+  // The counts do not say where the flags are. Those of a feed that goes further may be from an earlier outage.
+  for (LogId feed = 0; feed < host.logs.size(); ++feed) {
+    const LogStatus& log = host.logs[feed];
+    while (log.is_feed && guest.follows(log.name) && present.get() < log.committed) {
+      const std::optional<Round> sampled = find_samples(session, host, feed, {present.get(), log.committed});
+      if (!sampled) break;
+      present.add_feed(log.committed, log.committed - *sampled - 1);
+    }
   }
   return present.get();
 }
@@ -99,9 +130,11 @@ void GuestFlags::resolve(const ClusterLocation& cluster, const Graph& graph, con
   for (const Instrument* instrument : Instrument::all()) instrument->check_host(graph, hosts_graph);
 
   const Status status = session.run_status();
-  const Rounds given = rounds_given(span, session.view().plan(), hosts_graph, logged_by_now(status, guest));
-  const Rounds rounds = output_rounds(span, graph, given);
   const std::optional<Round> began = where_it_began(session, name);
+  const Round now =
+      span.to == kNow || (span.from == kNow && !began) ? logged_by_now(session, status, guest) : began.value_or(0);
+  const Rounds given = rounds_given(span, session.view().plan(), hosts_graph, now);
+  const Rounds rounds = output_rounds(span, graph, given);
   guest.from = span.from.empty() || span.from == kNow ? began.value_or(rounds.first) : rounds.first;
   if (is_time(span.from) && guest.begins() == 0 && began != guest.from) leave_out_earlier_results(graph, given, guest);
   if (!span.to.empty()) options.rounds = rounds.end;

@@ -2,9 +2,10 @@
 """docs/guests.md: `--to now` "is what the host has logged, but for flags that are ahead of their time".
 
 All antennas had an outage of 10 s early in the night, which is flagged. Later one falls silent, and the others go on
-for 8 s. A guest `--to now` must have those 8 s. With --control there was no outage."""
+for 8 s. A guest `--to now` must have those 8 s. In `flags-last` they are followed by flags.
+With --control there was no outage."""
 # Bug: 2061
-# Open: always
+# Cases: flags-last
 import sys
 
 from support.lab import START, Lab, need, ok, status, tl, until
@@ -37,8 +38,11 @@ with Lab() as c:
     for antenna, end in ENDS.items():
         feed(antenna, BACK, end)
     await_logged(list(ENDS.values()))
+    if "flags-last" in sys.argv:
+        ok(c("operate", input="".join(f"missing ant{n}\nback ant{n} from={SAMPLED + 100}\n" for n in (0, 1)).encode()))
+        await_logged([SAMPLED + 100, SAMPLED + 100, SILENT])
     ok(c("submit", c.graph, "--name", "core", "--feeds-of", "sky", "--to", "now"), "the guest")
-    feed("ant2", SILENT, SAMPLED)
+    feed("ant2", SILENT, SAMPLED + 100 * ("flags-last" in sys.argv))
     need(until(lambda: status(c, "core")["state"] == "done", 60), "the guest did not end")
     ends = status(c, "core")["outputs"][0]["saved"]
     print(f"the array is at round {SAMPLED}, and the guest ends at {ends}")
