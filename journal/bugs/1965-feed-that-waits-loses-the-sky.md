@@ -9,7 +9,7 @@
 **Fix.** Receivers run while their feed is closed, and keep what waits on the disk. [The design](../observatory/a-feed-that-waits.md) has the rule, what was rejected, and what is not covered.
 
 **Cost.** A feed that waits writes its stream to the disk of each of its receivers, up to half of the unclaimed room. Afterwards the graph has all that to catch up on.
-Each source takes one more of its agent's descriptors. A receiver that is catching up, and has a standby, waits at each outage for as long as that lasted, up to 1.5 s.
-Before it flags more than its hold, it waits up to 10 s for a former source whose machine is down.
+Each source takes one more of its agent's descriptors. A receiver that is catching up, and has a standby, waits 1.5 s at each outage from the wait.
+Before it flags more than half its hold, it waits up to 10 s for a former source whose machine is down.
 
 **Tests.** `tests/system/sources/feed_that_waits_keeps_the_sky.py`, whose cases all fail without the fix; `own_receiver_keeps_the_sky_within_the_room.py` beside it; `Spooling.*`; and `Standbys.OneListensWhileTheFeedWaitsAndThenGetsTheHead`. The simulator's `--sources` mode has such receivers, but no spool.

@@ -1,9 +1,13 @@
 # 2031: A receiver with `--dir` gives up after its hold, though it has a spool
 
-**Open.** `run` is down for longer than `--hold`. `receive --dir` exits with "the cluster has stopped", and the sky is lost from then on.
+**Found by** a tester of the fix of [1965](1965-feed-that-waits-loses-the-sky.md), before that was released.
 
-**The promise.** digitisers.md: a longer failure costs no sample while the receiver's disk has room.
+**How it showed.** It ended with "the cluster has stopped" after `--hold`.
 
-**The cause.** `run_until` (radio/cli/receive.cpp:166) still gives the cluster only the hold and a second.
+**Cause.** A folder's cluster is given as long to come back as the samples can be held, and that still meant `--hold`.
 
-**The test** is `tests/system/sources/receiver_outlasts_a_cluster_in_a_folder.py`. A tester of the fix for [1965](1965-feed-that-waits-loses-the-sky.md) found it.
+**Fix.** That time begins when the spool last grew.
+
+**Cost.** If the cluster was killed for good, the receiver stays until its stream or its room ends.
+
+**Test.** `tests/system/sources/receiver_outlasts_a_cluster_in_a_folder.py`.

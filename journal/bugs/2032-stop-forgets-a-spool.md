@@ -1,9 +1,13 @@
 # 2032: A stop makes the cluster forget where a spool is
 
-**Open.** A machine spools in place of a head that is down. The run is stopped, the machines return, and it is resumed. Those rounds are flagged, and the spool is deleted.
+**Found by** a tester of the fix of [1965](1965-feed-that-waits-loses-the-sky.md), before that was released.
 
-**The promise.** sources.md: when the feed opens the head goes to the samples. It advises against such a stop, but a spool at the head is logged on resuming.
+**How it showed.** A run was stopped while its feed waited, and later resumed. All of the wait was flagged.
 
-**The cause.** `steer_standbys` (src/coordinator/feeds/standbys.cpp:255-260) erases all places once the run is not under way. On resuming, `Sources::drop_spools` finds none there.
+**Cause.** A stop took away the places of its sources, and an agent removes a spool that has none.
 
-**The test** is `tests/system/sources/spool_outlasts_a_stop.py`. A tester of the fix for [1965](1965-feed-that-waits-loses-the-sky.md) found it.
+**Fix.** A stopped run keeps its former sources, and its last head among them. On resuming, an agent that finds a spool starts a receiver on it.
+
+**Cost.** None.
+
+**Test.** `tests/system/sources/spool_outlasts_a_stop.py`.

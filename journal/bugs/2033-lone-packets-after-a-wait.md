@@ -1,9 +1,13 @@
 # 2033: Lone packets are not fetched from the standby's spool
 
-**Open.** Two receivers spool while the head is down, and each misses a few packets. Most that the new head missed are flagged, though the other has them.
+**Found by** a tester of the fix of [1965](1965-feed-that-waits-loses-the-sky.md), before that was released.
 
-**The promise.** sources.md: packets that the head misses now and then are fetched from the standby.
+**How it showed.** Two receivers kept a waiting feed's samples, and each missed different packets. Nearly all of the head's were flagged.
 
-**The cause.** By the code: standbys do not mend each other, and `Forwarder::first_awaited_gap` (radio/packets/forwarder.cpp:138) waits at an old gap only for 1.5 s after taking over. Gaps that come back from the disk later are sent before they are asked for.
+**Cause.** A gap was waited for only within 1.5 s of being seen, and with no head nobody could be asked.
 
-**The test** is `tests/system/sources/lone_packets_are_mended_after_a_wait.py`. A tester of the fix for [1965](1965-feed-that-waits-loses-the-sky.md) found it.
+**Fix.** A gap from a wait is waited for when the log gets there. A receiver that had packets during the wait is not taken for deaf just after it.
+
+**Cost.** Catching up pauses for each answer. After three that do not come, no more are waited for.
+
+**Test.** `tests/system/sources/lone_packets_are_mended_after_a_wait.py`.

@@ -1,9 +1,13 @@
 # 2035: A deaf receiver is not replaced while its feed waits
 
-**Open.** The head is down and the feed waits. The machine that listens instead gets no packets. No other is tried, so the whole wait is flagged.
+**Found by** a tester of the fix of [1965](1965-feed-that-waits-loses-the-sky.md), before that was released.
 
-**The promise.** sources.md: after 10 s with no packets, other machines are tried.
+**How it showed.** The machine that was chosen in the head's place got no packets, and no other was tried.
 
-**The cause.** `keep_listening` (src/coordinator/feeds/standbys.cpp:219) keeps any place whose machine is up.
+**Cause.** It was replaced only if it went down.
 
-**The test** is `tests/system/sources/deaf_stand_in_is_replaced.py`. A tester of the fix for [1965](1965-feed-that-waits-loses-the-sky.md) found it.
+**Fix.** While none hears anything, the others are tried in turn. One that is deaf and holds nothing loses its place, so they do not pile up.
+
+**Cost.** 10 s of samples for each machine that is deaf. The receiver of a silent antenna moves as often.
+
+**Test.** `tests/system/sources/deaf_stand_in_is_replaced.py`.

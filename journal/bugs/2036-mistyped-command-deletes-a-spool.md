@@ -1,9 +1,13 @@
 # 2036: A mistyped command deletes the spool
 
-**Open.** While a feed waits, its command is given a wrong `--sample-rate`, and mended three seconds later. All that had been spooled is flagged.
+**Found by** a tester of the fix of [1965](1965-feed-that-waits-loses-the-sky.md), before that was released.
 
-**The promise.** digitisers.md: one that starts on the same machine takes the spool over; B14.
+**How it showed.** The source's `--start` was wrong for three seconds of a wait. All before that was flagged.
 
-**The cause.** `Spool::Spool` (radio/packets/spool.cpp:66) at once removes every file of another timing, before the new receiver has taken a packet.
+**Cause.** A receiver removed files that had been kept under other options.
 
-**The test** is `tests/system/sources/spool_outlasts_a_mistyped_command.py`. A tester of the fix for [1965](1965-feed-that-waits-loses-the-sky.md) found it.
+**Fix.** It leaves them until the log has passed their rounds.
+
+**Cost.** Their room, until then.
+
+**Test.** `tests/system/sources/spool_outlasts_a_mistyped_command.py`.

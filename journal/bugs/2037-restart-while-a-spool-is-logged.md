@@ -1,9 +1,13 @@
 # 2037: An agent's restart while its spool is being logged loses the rest
 
-**Open.** A feed opens at the machine that spooled, whose agent is restarted before the log has caught up. The head goes to its node, and the rest of the spool is flagged and deleted.
+**Found by** a tester of the fix of [1965](1965-feed-that-waits-loses-the-sky.md), before that was released.
 
-**The promise.** sources.md: the head goes to the samples, and they are flagged only if their machine is down for 10 s.
+**How it showed.** The agent was restarted while the spool was being logged. The head went elsewhere, and flagged the rest.
 
-**The cause.** By the code: `keep_former_sources` (src/coordinator/feeds/standbys.cpp:172-175) forgets the head once it is open, and keeps it in a seal only if it is down or reports samples. A restarted agent is up, and reports no spool.
+**Cause.** Only a head whose machine was down was kept as a former source, and this one was up again.
 
-**The test** is `tests/system/sources/spool_outlasts_a_restart_while_it_is_logged.py`. A tester of the fix for [1965](1965-feed-that-waits-loses-the-sky.md) found it.
+**Fix.** One that has restarted is kept too. That alone failed five times of five, since it reported no source yet, and was dropped as the feed opened. So an agent that finds a spool starts its receiver at once.
+
+**Cost.** None.
+
+**Test.** `tests/system/sources/spool_outlasts_a_restart_while_it_is_logged.py`.

@@ -16,7 +16,7 @@ Each wait is needed for a right answer. But it cost the sky in two ways: no rece
 3. **What waits goes to the disk once half of `--hold` is used** (`radio/packets/spool`). It is written in files of up to a second, each with a checksum, and read back a little ahead of the log. Nothing is acknowledged for being there.
 4. **The spool takes only room that nobody has claimed.** It leaves what a repair must, 256 MiB more, and as much again as it has itself. So n receivers on one disk leave a share of 1/(n+1), with no lock between them, and the log has room to take the first files in.
    The agent passes the figure on in a file in its memory. With no room, or a disk that fails, the receiver goes on in memory.
-5. **A successor on that machine takes the files over.** Their names say where they belong, and under which `--start` and rate. The agent removes the folder once the feed is open and has no place for a source there, or the run is done or deleted.
+5. **A successor on that machine takes the files over.** Their names say where they belong, and under which options they were taken. The agent removes the folder once the feed is open and has no place for a source there, or the run is done or deleted.
 
 `--hold` still bounds the memory, which is why anybody lowers it, and still promises that much with no disk. Nobody gives it in order to lose samples, so it does not limit the spool.
 How ends are proven has not changed. Until half the hold is used, no packet touches the spool, and it has no thread and no folder.

@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "core/codec.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/host/source_environment.hpp"
@@ -108,10 +109,15 @@ Round furthest_end(const ClusterView& view, LogId log, double bytes_per_s) {
   return layout.tail.first + 1 + static_cast<Round>(std::max(0.0, open_s) * bytes_per_s / layout.frame_bytes);
 }
 
-// All that decides where in the feed a packet belongs.
-std::string timing_of(const PacketFlags& flags, const radio::VdifOptions& stream, double bytes_per_s) {
-  return fmt::format("{} {} {} {} {}", flags.format, stream.start.value_or(0), flags.sync_time,
-                     flags.meerkat.first_sample.value_or(0), bytes_per_s);
+// All that decides which packets are taken, what bytes they give, and where in the feed those belong.
+std::string meaning_of(const PacketFlags& flags, const radio::VdifOptions& stream, double bytes_per_s) {
+  const radio::VdifChoice& vdif = stream.choice;
+  const radio::MeerkatOptions& spead = flags.meerkat;
+  return std::string(
+      encode(std::tuple(flags.format, flags.listen, flags.to, flags.senders, flags.station, stream.start, bytes_per_s,
+                        vdif.thread, vdif.channel, vdif.twos_complement, vdif.symmetric, vdif.lower_sideband,
+                        flags.sync_time, spead.first_sample, spead.polarisation, spead.shift, spead.wide))
+          .text());
 }
 
 // Throws Failure unless the feed has every sample of a capture that has been read to its end.
@@ -187,7 +193,7 @@ int receive(const Options& options) {
     expect_stream(receiver->sequencer(), session.view(), log, end, stream, receiver->bytes_per_s());
     folder.emplace(session.loop(), session.view().plan().run, log, session.view().sender_of(log).token != 0);
     spool.emplace(*folder, receiver->backlog(), receiver->sequence(),
-                  timing_of(options.packets, stream, receiver->bytes_per_s()));
+                  meaning_of(options.packets, stream, receiver->bytes_per_s()));
     if (receiver->backlog().away_bytes() > 0)
       receiver->sequencer().expect(receiver->backlog().end(), session.loop().now());
   }
@@ -206,9 +212,12 @@ int receive(const Options& options) {
     });
   }
   std::string trouble;
+  std::size_t spooled_bytes = 0;
   forwarder.on_scanned = [&] {
     if (!spool) return;
     spool->tick(session.loop().now());
+    const std::size_t away_bytes = receiver->backlog().away_bytes();
+    if (std::exchange(spooled_bytes, away_bytes) < away_bytes) alive_at = session.loop().now();
     if (trouble != spool->trouble() && !(trouble = spool->trouble()).empty()) fmt::print(stderr, "{}\n", trouble);
   };
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
@@ -241,7 +250,7 @@ int receive(const Options& options) {
   const Plan& plan = session.view().plan();
   const bool is_cut_short = (!is_all_logged() || intake.interrupted()) && plan.state != RunState::done &&
                             forwarder.acked() < plan.options.rounds;
-  if (folder && (is_all_logged() || plan.state == RunState::done)) folder->discard();
+  if (folder && ((is_all_logged() && !spool->has_others()) || plan.state == RunState::done)) folder->discard();
   intake.report_end();
   if (session.view().plan().state == RunState::failed) throw Failure("the run has failed; see `tidelock status`");
   if (reads_capture && is_cut_short)

@@ -17,7 +17,8 @@ constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
 constexpr Duration kFlagsLookedAt = 2s;
-constexpr int kLooksAtFlags = 8;  // In a row, since a digitiser sends flags too.
+constexpr int kMostUnanswered = 3;  // Waits at old gaps, after which it waits at no more.
+constexpr int kLooksAtFlags = 8;    // In a row, since a digitiser sends flags too.
 
 }  // namespace
 
@@ -120,6 +121,15 @@ void Forwarder::watch_cluster() {
   }
 }
 
+void Forwarder::watch_old_gaps() {
+  const Time now = view_.loop().now();
+  const bool cannot_send = is_closed() || lacks_end_;
+  if (is_closed() && backlog_.is_half_full()) waited_end_ = backlog_.ready(), unanswered_ = 0;
+  const bool is_held_up = !cannot_send && client_->acked() < waited_end_ && first_awaited_gap() == client_->acked();
+  held_up_since_ = is_held_up && std::exchange(held_up_at_, acked_) == acked_ ? std::min(held_up_since_, now) : kNever;
+  if (held_up_since_ < now - kHandOverTime) ++unanswered_, held_up_since_ = now;
+}
+
 bool Forwarder::awaits_store() const {
   return view_.loop().now() - store_was_silent_at_ < 2 * kHandOverTime && !backlog_.is_half_full();
 }
@@ -133,6 +143,9 @@ Round Forwarder::first_awaited_gap() const {
   const auto gap = std::ranges::find_if(gaps_, [&](const Gap& each) {
     if (each.rounds.first < client_->end()) return false;
     if (each.rounds.first >= in_memory) return true;
+    if (each.is_asked_for && each.rounds.first < waited_end_ && unanswered_ < kMostUnanswered &&
+        !mender_.is_settled(each.rounds))
+      return true;
     const bool is_recent = each.seen_at >= since || awaits_store();
     if (!mender_.is_settled(each.rounds))
       return each.is_asked_for ? is_recent || stood_by_at_ >= since : is_recent && backlog_.is_lossy();
@@ -148,7 +161,8 @@ bool Forwarder::awaits_standby(Rounds outage) const {
   const Time now = view_.loop().now();
   const bool is_one_down = now - other_was_down_at_ < 2 * kHandOverTime;
   const Round held = rounds_in(sequence_.hold + kHandOverTime);
-  if (is_one_down && outage.count() >= held) return now - seen->second < kRestartTime;  // Its spool may have them.
+  const bool may_be_spooled = outage.count() >= rounds_in(std::max(sequence_.hold / 2, 2 * kHandOverTime));
+  if (is_one_down && may_be_spooled && now - seen->second < kRestartTime) return true;
   const bool may_wake = is_one_down && backlog_.ready() - outage.first < held;
   return now - seen->second < kHandOverTime + (may_wake ? sequence_.hold : 0s);
 }
@@ -173,6 +187,7 @@ void Forwarder::send() {
   watch_backlog();
   on_scanned();
   watch_cluster();
+  watch_old_gaps();
   const Round seasoned = std::exchange(seasoned_, backlog_.ready());
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
@@ -255,9 +270,8 @@ void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_stil
   if (is_closed()) return;
   outage.first = std::max(outage.first, first_found_);
   const bool is_shared = log_end > outage.first;
-  // The log may get there long after the outage was seen, and only then does the cluster look for another who has it.
-  const double lasted_s = static_cast<double>(outage.count() * backlog_.round_bytes()) / sequence_.bytes_per_s;
-  const Duration hand_over = has_others() ? from_seconds(std::min(lasted_s, to_seconds(kHandOverTime))) : 0s;
+  // The cluster looks for another who has an outage from a wait only when the log has got there.
+  const Duration hand_over = has_others() && outage.first < waited_end_ ? kHandOverTime : 0s;
   const Duration patience = is_shared ? std::max(sequence_.hold / 2, kHandOverTime) : hand_over;
   if (log_is_still && view_.loop().now() - grew_at_ >= patience && !awaits_standby(outage)) conceded_ = outage.end;
   if (!is_shared || reader_.busy() || !(is_attended_ || (log_is_still && !awaits_standby(outage)))) return;

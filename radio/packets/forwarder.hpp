@@ -60,6 +60,7 @@ class Forwarder {
   bool is_closed() const { return view_.plan().unproven || view_.plan().logs[log_].tail.state != TailState::open; }
   bool has_others() const { return view_.plan().has_other_sources(log_); }
   void watch_cluster();
+  void watch_old_gaps();
   bool awaits_store() const;
   void open();
   void watch_backlog();
@@ -100,6 +101,10 @@ class Forwarder {
   Round scanned_ = 0;                   // up to this round.
   Time waiting_since_ = kNever;         // For a standby.
   Time stood_by_at_ = -kNever;
+  Round waited_end_ = 0;         // Rounds below this came while the feed waited. Others may have them only in a spool.
+  Time held_up_since_ = kNever;  // By a gap among those.
+  Round held_up_at_ = 0;
+  int unanswered_ = 0;
   Time store_was_silent_at_ = -kNever;
   Time other_was_down_at_ = -kNever;
   EndFinder finder_;

@@ -88,6 +88,7 @@ void Mender::receive(const Message& message) {
   if (mend.rounds.empty()) return;
   const Rounds rounds = mend.rounds.runs().front();
   well_formed(rounds.count() == message.body.size() / backlog_.round_bytes(), "frames for other rounds");
+  if (backlog_.first_away(rounds.first) < rounds.end) return;
   backlog_.mend(rounds.first, message.body, mend.lacking);
   answered_[mend.standby].add(rounds);
 }

@@ -48,10 +48,10 @@ Backlog::Stretches from_file(const Buffer& file, Rounds span) {
 
 }  // namespace
 
-Spool::Spool(SpoolFiles& files, Backlog& backlog, const SequencerOptions& options, const std::string& timing)
+Spool::Spool(SpoolFiles& files, Backlog& backlog, const SequencerOptions& options, const std::string& meaning)
     : files_(files),
       backlog_(backlog),
-      prefix_(sha256(Buffer(timing).view()).substr(0, 2 * kDigits)),
+      prefix_(sha256(Buffer(meaning).view()).substr(0, 2 * kDigits)),
       piece_bytes_(
           std::min({options.hold_bytes() / 16, static_cast<std::size_t>(options.bytes_per_s), kMostPieceBytes})),
       ahead_bytes_(std::min(options.hold_bytes() / 4, kMostAheadBytes) + backlog.round_bytes()) {
@@ -62,6 +62,10 @@ Spool::Spool(SpoolFiles& files, Backlog& backlog, const SequencerOptions& option
     Piece piece{.is_away = true};
     std::istringstream(words) >> words >> piece.span.first >> piece.span.end >> piece.serial;
     serial_ = std::max(serial_, piece.serial);
+    if (!name.starts_with(prefix_)) {
+      others_.emplace(piece.span.end, name);
+      continue;
+    }
     const bool fits = name == name_of(piece) && !piece.span.empty() && piece.span.end < kFar;
     if (!fits || !found.emplace(piece.span.first, piece).second) files.remove(name);
   }
@@ -98,6 +102,9 @@ Round Spool::needed_soon_end() const {
 void Spool::tick(Time now) {
   for (; !pieces_.empty() && pieces_.front().span.end <= static_cast<Round>(backlog_.begin()); pieces_.pop_front())
     files_.remove(name_of(pieces_.front()));
+  for (; !others_.empty() && others_.begin()->first <= static_cast<Round>(backlog_.begin());
+       others_.erase(others_.begin()))
+    files_.remove(others_.begin()->second);
   const Round end = needed_soon_end();
   for (auto piece = pieces_.begin(); piece != pieces_.end() && piece->span.first < end; ++piece) {
     if (piece->is_away && !piece->is_busy) read(*piece);

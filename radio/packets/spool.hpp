@@ -23,11 +23,12 @@ class SpoolFiles {
 
 class Spool {
  public:
-  // Puts into the backlog, which is new, what an earlier receiver left. `timing` says how stamps become positions, and
-  // what was kept under another is dropped.
-  Spool(SpoolFiles& files, Backlog& backlog, const SequencerOptions& options, const std::string& timing);
+  // Puts into the backlog, which is new, what an earlier receiver left. `meaning` says how packets become the feed's
+  // bytes. What was kept under another is left alone until the log has passed it, since either may be the mistake.
+  Spool(SpoolFiles& files, Backlog& backlog, const SequencerOptions& options, const std::string& meaning);
 
   void tick(Time now);
+  bool has_others() const { return !others_.empty(); }
   const std::string& trouble() const { return trouble_; }
 
  private:
@@ -52,7 +53,8 @@ class Spool {
   std::size_t piece_bytes_;
   std::size_t ahead_bytes_;  // Of the log, which are in memory too.
   std::deque<Piece> pieces_;
-  RoundSet failed_;  // Bytes that are to be written again.
+  std::multimap<Round, std::string> others_;  // By their ends.
+  RoundSet failed_;                           // Bytes that are to be written again.
   std::uint64_t serial_ = 0;
   int writing_ = 0;
   Time tried_at_ = -kNever;

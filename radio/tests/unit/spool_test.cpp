@@ -136,10 +136,16 @@ TEST_F(Spooling, HandsAllButTheLastMomentToASuccessor) {
   EXPECT_LT(log_all(), 200 * kPacketBytes);
 }
 
-TEST_F(Spooling, HandsNothingToOneWithAnotherStart) {
+TEST_F(Spooling, KeepsWhatAnotherCommandLeftUnloggedUntilTheLogHasPassedIt) {
   receive(5000);
   restart("b");
   EXPECT_EQ(backlog->end(), 0);
+  tick();
+  restart("a");
+  EXPECT_GT(backlog->away_bytes(), 4800 * kPacketBytes);
+  restart("b");
+  receive(1);
+  EXPECT_GE(log_all(), 4999 * kPacketBytes);
   EXPECT_TRUE(disk.files.empty());
 }
 

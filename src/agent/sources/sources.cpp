@@ -31,14 +31,20 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
 
 Sources::Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age)
     : access_(access), host_(host), plan_(plan), logs_(logs), schedule_age_(std::move(schedule_age)) {
-  std::vector<std::string> names = host.list_spools(run_folder(plan.run) + "/spools");
+  find_spools();
+}
+
+void Sources::find_spools() {
+  spools_.clear();
+  unclaimed_spools_.clear();
+  std::vector<std::string> names = host_.list_spools(run_folder(plan_.run) + "/spools");
   std::ranges::sort(names, std::greater{});
   for (const std::string& name : names) {
     LogId feed = 0;
     char dash = 0;
     std::uint64_t number = 0;
     if (!(std::istringstream(name) >> feed >> dash >> number)) continue;
-    if (!spools_.emplace(feed, number).second) host.remove_spool(spool_path(feed, number));
+    if (!spools_.emplace(feed, number).second) host_.remove_spool(spool_path(feed, number));
     unclaimed_spools_.insert(feed);
   }
 }
@@ -110,6 +116,7 @@ void Sources::follow(const Graph& graph) {
   drop_outdated();
   drop_spools();
   const bool is_resubmitted = std::exchange(submission_, plan_.submission) != plan_.submission;
+  if (is_resubmitted && jobs_.empty() && !spools_.empty()) find_spools();
   for (const Job& job : wanted) {
     State& state = jobs_[job];
     if (is_resubmitted) std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
@@ -220,7 +227,9 @@ bool Sources::is_only_kept(LogId feed) const {
 bool Sources::may_start(const Job& job, const State& state) const {
   const LogId first = job.feeds.front();
   if (is_only_kept(first) && !unclaimed_spools_.contains(first)) return false;
-  if (is_live_receiver(job.command) && state.closed_since <= access_.loop.now() - kUsualClosure)
+  const bool waits = state.closed_since <= access_.loop.now() - kUsualClosure;
+  // Only a receiver's report tells the coordinator of a spool.
+  if (is_live_receiver(job.command) && (waits || unclaimed_spools_.contains(first)))
     return plan_.logs[first].tail.first < plan_.options.rounds;
   return !plan_.unproven && std::ranges::any_of(job.feeds, [&](LogId feed) {
     const Head* head = logs_.head(feed);
@@ -307,6 +316,10 @@ void Sources::watch(const Job& job, State& state) {
   state.has_supplied |= state.supply.last_at > state.started_at;
   const Warmth warmth = state.process->warmth();
   if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
+  // It cannot be warm until the log has got to its samples, and a new head may wait before it flags those before.
+  if (warmth >= Warmth::cold && state.closed_since <= access_.loop.now() - kUsualClosure)
+    state.heard_at = access_.loop.now() + kLongestPause;
+  if (warmth == Warmth::deaf) state.heard_at = std::min(state.heard_at, access_.loop.now());
   if (warmth >= Warmth::lossy) state.warm_at = access_.loop.now();
   if (!state.pump) {
     state.process->want(is_head(feed) ? 1 : 0);

@@ -92,6 +92,7 @@ class Sources {
   bool is_only_kept(LogId feed) const;
   bool may_start(const Job& job, const State& state) const;
   std::string spool_path(LogId feed, std::uint64_t number) const;
+  void find_spools();
   void drop_spools();
   void drop_outdated();
   void look();
@@ -110,7 +111,8 @@ class Sources {
   Jobs jobs_;
   // Each has a number, since one that was dropped may take long to go.
   std::map<LogId, std::uint64_t> spools_;
-  std::set<LogId> unclaimed_spools_;  // An earlier agent left them, and no source has been started on them.
+  std::set<LogId>
+      unclaimed_spools_;  // An earlier agent or submission left them, and no source has been started on them.
   std::uint64_t leaving_bytes_ = 0;
   std::set<std::string> others_addresses_;  // At which open feeds of other runs listen on this host.
   std::uint64_t submission_ = 0;

@@ -148,6 +148,11 @@ bool has_had_a_source(const Plan& plan, LogId log) {
   return plan.options.sources.contains(log) && !plan.logs[log].tail.ensemble.members.empty();
 }
 
+bool has_live_receiver(const Plan& plan, LogId feed) {
+  return plan.options.is_original() && !plan.options.synthetic && has_had_a_source(plan, feed) &&
+         is_live_receiver(plan.options.sources.at(feed).command);
+}
+
 void set_place(std::map<LogId, MachineId>& places, LogId feed, MachineId id) {
   id == kNoMachine ? void(places.erase(feed)) : void(places[feed] = id);
 }
@@ -158,21 +163,30 @@ void keep_former_sources(Plan& plan, const RunReports& reports, LogId feed, bool
   const Tail& tail = plan.logs[feed].tail;
   if (waits) {  // Nobody can tell yet whose samples the log will lack.
     for (const MachineId id : plan.standing_by(feed)) plan.former_sources[feed].insert(id);
+    const Receivers receivers(plan, reports, feed);
+    std::erase_if(plan.former_sources[feed], [&](MachineId id) {
+      return receivers.on(id).stays_deaf && receivers.on(id).warmth == Warmth::deaf && receivers.on(id).is_steady &&
+             receivers.on(id).held.empty();
+    });
     plan.former_sources[feed].insert(tail.head());
     return;
   }
   if (!tail.is_being_sealed() && !plan.former_sources.contains(feed)) return;
   const Receivers receivers(plan, reports, feed);
   std::set<MachineId>& kept = plan.former_sources[feed];
+  const bool may_have_spool = !plan.is_present(tail.ensemble.head()) && has_live_receiver(plan, feed);
   const bool is_rescued = kept.contains(receivers.rescuer()) && receivers.next_held(tail.head()) != kForever;
   for (const MachineId id : plan.standing_by(feed)) {
     if (!plan.machines[id].up) kept.insert(id);
   }
   std::erase_if(kept, [&](MachineId id) {
     if (id == tail.head()) return tail.state == TailState::open;
+    if (plan.machines[id].up && reports.current(id) == nullptr && !receivers.on(tail.head()).is_supplied)
+      return false;  // It may yet start one on a spool.
     return !receivers.may_have_what_head_lacks(id) && !receivers.holds_more_than_head(id);
   });
-  if (tail.is_being_sealed() && (!plan.machines[tail.head()].up || is_rescued)) kept.insert(tail.head());
+  if (tail.is_being_sealed() && (!plan.machines[tail.head()].up || is_rescued || may_have_spool))
+    kept.insert(tail.head());
   if (kept.empty()) plan.former_sources.erase(feed);
 }
 
@@ -223,6 +237,16 @@ void keep_listening(Plan& plan, const RunReports& reports, LogId feed, std::span
   const bool has_two = plan.options.sources.at(feed).standby;
   if (has_two || !is_up(head)) fill(plan.standbys, plan.reserve_of(feed));
   if (has_two && !is_up(head)) fill(plan.reserves, plan.standby_of(feed));
+
+  // While none of them hears anything, the other machines are tried in turn.
+  const Receivers receivers(plan, reports, feed);
+  const auto hears = [&](MachineId id) { return receivers.on(id).warmth >= Warmth::cold; };
+  const MachineId last = plan.standby_of(feed);
+  if (!receivers.on(last).stays_deaf || hears(head) || std::ranges::any_of(plan.standing_by(feed), hears)) return;
+  for (MachineId step = 1; step < plan.machines.size(); ++step) {
+    const auto id = static_cast<MachineId>((last + step) % plan.machines.size());
+    if (id != head && !plan.stands_by(id, feed) && receivers.is_sound(id)) return void(plan.standbys[feed] = id);
+  }
 }
 
 }  // namespace
@@ -232,7 +256,7 @@ void WaitingFeeds::update(const Plan& plan, Time now) {
   now_ = now;
   for (const auto& [feed, source] : plan.options.sources) {
     if (feed >= plan.logs.size() || plan.logs[feed].tail.state == TailState::open || !plan.expects_more(feed)) continue;
-    if (plan.under_way() && plan.options.is_original() && !plan.options.synthetic && is_live_receiver(source.command))
+    if (plan.under_way() && has_live_receiver(plan, feed))
       closed_since_[feed] = before.contains(feed) ? before.at(feed) : now;
   }
 }
@@ -257,7 +281,14 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports, c
     const auto& [feed, machine] = place;
     return !wants_one(feed) && !(has_source(feed) && Receivers(plan, reports, feed).may_have_what_head_lacks(machine));
   });
-  std::erase_if(plan.former_sources, [&](const auto& places) { return !has_source(places.first); });
+  // A run that is resumed must find its spools again. Its head then begins beside its node.
+  const auto may_resume = [&](LogId feed) { return plan.state == RunState::stopped && has_live_receiver(plan, feed); };
+  std::erase_if(plan.former_sources,
+                [&](const auto& places) { return !has_source(places.first) && !may_resume(places.first); });
+  for (const auto& [feed, source] : plan.options.sources) {
+    if (may_resume(feed) && plan.logs[feed].tail.head() != plan.placement[graph.log(feed).node])
+      plan.former_sources[feed].insert(plan.logs[feed].tail.head());
+  }
   for (LogId feed = 0; plan.under_way() && graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;

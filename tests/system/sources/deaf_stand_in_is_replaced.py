@@ -4,7 +4,6 @@ are tried, as when the feed is open.
 
 With --control it gets them."""
 # Bug: 2035
-# Open: always
 import sys
 from pathlib import Path
 

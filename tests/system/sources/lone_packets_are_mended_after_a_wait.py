@@ -4,7 +4,6 @@ The one that becomes the head fetches those from the other.
 
 With --control they miss none."""
 # Bug: 2033
-# Open: always
 import sys
 from pathlib import Path
 

@@ -4,7 +4,6 @@ room for its spool, so no sample is lost.
 
 With --control the hold is longer than the wait."""
 # Bug: 2031
-# Open: always
 import os
 import sys
 import time

@@ -4,7 +4,6 @@ elsewhere, and it is back six seconds later. Its spool is logged.
 
 With --control it is back at once."""
 # Bug: 2038
-# Open: always
 import sys
 
 from support.lab import (PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, flagged_rounds, need, ok,

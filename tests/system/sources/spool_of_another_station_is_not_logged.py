@@ -4,7 +4,6 @@ one. Only that one ever reaches the log, so the log has no samples of the other 
 
 With --control the first receiver is killed before it has a spool."""
 # Bug: 2030
-# Open: always
 import os
 import socket
 import sys

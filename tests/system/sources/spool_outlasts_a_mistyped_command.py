@@ -4,7 +4,6 @@ had been spooled before is logged.
 
 With --control the change is to another option."""
 # Bug: 2036
-# Open: always
 import sys
 
 from support.lab import (PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, flagged_rounds, need, ok,

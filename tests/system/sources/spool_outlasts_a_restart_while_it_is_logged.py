@@ -4,7 +4,6 @@ before the log has caught up. The rest of its spool is logged.
 
 With --control the agent is left alone."""
 # Bug: 2037
-# Open: always
 import sys
 from pathlib import Path
 

@@ -4,7 +4,6 @@ is resumed. The spool is logged.
 
 With --control the run is not stopped."""
 # Bug: 2032
-# Open: always
 import sys
 from pathlib import Path
 

@@ -3,7 +3,6 @@
 
 With --control there is no standby."""
 # Bug: 2039
-# Open: always
 import sys
 
 from support.lab import (PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, need, ok, steady, until,
