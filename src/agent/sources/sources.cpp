@@ -320,6 +320,7 @@ void Sources::watch(const Job& job, State& state) {
   if (warmth >= Warmth::cold && state.closed_since <= access_.loop.now() - kUsualClosure)
     state.heard_at = access_.loop.now() + kLongestPause;
   if (warmth == Warmth::deaf) state.heard_at = std::min(state.heard_at, access_.loop.now());
+  state.has_held |= !state.process->held().empty();
   if (warmth >= Warmth::lossy) state.warm_at = access_.loop.now();
   if (!state.pump) {
     state.process->want(is_head(feed) ? 1 : 0);
@@ -375,6 +376,7 @@ void Sources::note_failure(const Job& job, State& state, std::string failure) {
   state.pump.reset();
   state.process.reset();
   state.failure = std::move(failure);
+  if (state.has_held && is_only_kept(job.feeds.front())) unclaimed_spools_.insert(job.feeds.front());
   // A new receiver would flag the time between, for which a standby has the samples.
   const bool is_head_standby = plan_.standby_of(job.feeds.front()) == access_.self;  // The head has only just come.
   const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front()) && !is_head_standby;
@@ -413,6 +415,7 @@ std::vector<SourceReport> Sources::report() const {
       report.is_supplied = now - state.supply.last_at < kLately;
       report.is_starved = state.supply.is_starved;
       if (state.prints) report.warmth = Warmth::unable;
+      if (!state.process && !state.prints && unclaimed_spools_.contains(feed)) report.warmth = Warmth::cold;
       if (!state.process) continue;
       report.pid = state.process->pid();
       if (!state.prints) report.warmth = state.process->warmth();

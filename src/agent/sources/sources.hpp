@@ -38,6 +38,7 @@ class Sources {
     std::uint64_t token = 0;
     std::uint64_t spool = 0;
     bool inherits_spool = false;
+    bool has_held = false;     // Any rounds, under any of its processes.
     bool has_printed = false;  // With no pump to take it.
     bool has_stood_by = false;
     bool has_supplied = false;

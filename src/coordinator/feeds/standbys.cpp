@@ -63,6 +63,11 @@ class Receivers {
     return reports_.latest(id) == nullptr || is_surer_than_head(id) || !on(id).held.empty() ||
            (on(id).warmth >= Warmth::deaf && !on(id).stays_deaf);
   }
+  // A head that is logging its own spool gets samples, and still has an outage before it.
+  bool may_fill_later_outage(MachineId id) const {
+    return on(head_).warmth == Warmth::cold && on(head_).is_supplied &&
+           (reports_.current(id) == nullptr || (on(id).warmth >= Warmth::deaf && !on(id).stays_deaf));
+  }
   bool holds_more_than_head(MachineId id) const {
     return next_held(id) != kForever && (on(head_).warmth == Warmth::cold || on(head_).warmth == Warmth::deaf);
   }
@@ -183,6 +188,7 @@ void keep_former_sources(Plan& plan, const RunReports& reports, LogId feed, bool
     if (id == tail.head()) return tail.state == TailState::open;
     if (plan.machines[id].up && reports.current(id) == nullptr && !receivers.on(tail.head()).is_supplied)
       return false;  // It may yet start one on a spool.
+    if (receivers.may_fill_later_outage(id)) return false;
     return !receivers.may_have_what_head_lacks(id) && !receivers.holds_more_than_head(id);
   });
   if (tail.is_being_sealed() && (!plan.machines[tail.head()].up || is_rescued || may_have_spool))

@@ -4,7 +4,6 @@ Its spool is logged all the same.
 
 With --control that receiver is left alone."""
 # Bug: 2040
-# Open: always
 import os
 import shutil
 import signal

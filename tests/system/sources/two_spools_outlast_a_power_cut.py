@@ -4,7 +4,6 @@ five machines return. The first spool is logged.
 
 With --control the power does not fail."""
 # Bug: 2041
-# Open: always
 import shutil
 import sys
 from pathlib import Path
