@@ -31,7 +31,7 @@ The line now keeps all its weight, and three or four tones lose just what they d
 **What failed in the stage.** To allow for noise by the narrow signal's share of the power was too rough: four tones kept 51% of their weight, where they had kept 27%. Bins under twice the mean are left out instead.
 
 **Cost.** With the flagger on, each channel has 1 KB more state. A late start of the default array needs 0.15 s of input, where it needed 0.05.
-Five or more like carriers within a few hundred hertz can pass for a line. A line of 100 Hz still loses a third of its weight. Some such limit is unavoidable: for 0.15 s, a line of 7 Hz is a carrier.
+Five or more like carriers within a few hundred hertz can pass for a line. A line of 100 Hz still loses half of its weight. Some such limit is unavoidable: for 0.15 s, a line of 7 Hz is a carrier.
 
 **Test.** `radio/tests/system/correlator/close_carriers_are_no_line.py`, and `radio/tests/system/correlator/line_under_a_kilohertz_is_kept.py`.
 

@@ -43,15 +43,44 @@ bool fades(Glimpses glimpses, double mean) {
   return std::ranges::min(counts) >= kPoints / 16;
 }
 
+// Whether the power takes the same course again. The beat of carriers does, however they drift together.
+bool repeats(Glimpses glimpses, std::size_t oldest, std::int64_t mean) {
+  constexpr std::size_t kLeastLag = 16;  // By then a line of 100 Hz has changed.
+  std::array<std::int64_t, kPoints> excess = {};
+  std::array<std::int64_t, kPoints + 1> squares_before = {};
+  for (std::size_t i = 0; i < kPoints; ++i) {
+    excess[i] = glimpses[(oldest + i) % kPoints].narrow - mean;
+    squares_before[i + 1] = squares_before[i] + excess[i] * excess[i];
+  }
+  for (std::size_t lag = kLeastLag; lag <= kPoints / 2; ++lag) {
+    std::int64_t products = 0;
+    for (std::size_t i = lag; i < kPoints; ++i) products += excess[i] * excess[i - lag];
+    const std::int64_t squares = (squares_before[kPoints - lag] + squares_before[kPoints] - squares_before[lag]) / 2;
+    if (10 * products > 7 * squares) return true;
+  }
+  return false;
+}
+
+double power_of(Phasor each) { return each.re * each.re + each.im * each.im; }
+
+// Takes out a steady drift in frequency. That makes a tone of each value times the conjugate of an earlier one.
+Series without_drift(Series values, std::size_t lag) {
+  Series products;
+  products.fill({0, 0});
+  for (std::size_t i = lag; i < kPoints; ++i) products[i] = values[i] * Phasor{values[i - lag].re, -values[i - lag].im};
+  const Series bins = fourier_transform(products);
+  const auto peak = static_cast<double>(std::ranges::max_element(bins, {}, power_of) - bins.begin()) / kPoints;
+  const double drift = (peak < 0.5 ? peak : peak - 1) / static_cast<double>(lag);
+  for (std::size_t i = 0; i < kPoints; ++i) values[i] = values[i] * phasor(drift * static_cast<double>(i * i) / 2);
+  return values;
+}
+
 // How many the narrow signal fills. Under the Hann window, a carrier fills two.
-double count_bins(Glimpses glimpses, std::size_t oldest) {
-  const auto power_of = [](Phasor each) { return each.re * each.re + each.im * each.im; };
-  Series values;
+double count_bins(Series values) {
   double mean_bin = 0;
   for (std::size_t i = 0; i < kPoints; ++i) {
-    const Sample value = glimpses[(oldest + i) % kPoints].value;
     const double weight = 1 - one_turn()[i].re;
-    values[i] = {weight * value.re, weight * value.im};
+    values[i] = {weight * values[i].re, weight * values[i].im};
     mean_bin += power_of(values[i]);
   }
   double sum = 0;
@@ -65,12 +94,23 @@ double count_bins(Glimpses glimpses, std::size_t oldest) {
   return squares == 0 ? 0 : sum * sum / squares;
 }
 
-bool is_slow_line(Glimpses glimpses, std::size_t oldest) {
+bool fills_many_bins(Glimpses glimpses, std::size_t oldest) {
   constexpr double kLeastBins = 8.5;  // More than four carriers fill.
+  Series values;
+  for (std::size_t i = 0; i < kPoints; ++i) {
+    const Sample value = glimpses[(oldest + i) % kPoints].value;
+    values[i] = {static_cast<double>(value.re), static_cast<double>(value.im)};
+  }
+  // At any one lag, the tones of several carriers may cancel.
+  return count_bins(values) > kLeastBins && count_bins(without_drift(values, 64)) > kLeastBins &&
+         count_bins(without_drift(values, 96)) > kLeastBins;
+}
+
+bool is_slow_line(Glimpses glimpses, std::size_t oldest) {
   std::uint32_t total = 0;
   for (const auto& each : glimpses) total += each.narrow;
-  return total > 0 && fades(glimpses, static_cast<double>(total) / kPoints) &&
-         count_bins(glimpses, oldest) > kLeastBins;
+  return total > 0 && fades(glimpses, static_cast<double>(total) / kPoints) && fills_many_bins(glimpses, oldest) &&
+         !repeats(glimpses, oldest, total / std::int64_t{kPoints});
 }
 
 }  // namespace

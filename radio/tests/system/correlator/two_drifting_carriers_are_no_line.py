@@ -1,10 +1,9 @@
 #!/usr/bin/python3
 """docs/correlator.md: the flagger takes out carriers, and only "five or more" close together can pass for a line.
 
-Two carriers drift together, as a satellite's and its echo do; so do three; and one has a hum. With --control they
-keep their frequencies."""
+Two carriers drift together, as a satellite's and its echo do; so do three or four; and one has a hum. With --control
+they keep their frequencies."""
 # Bug: 2063
-# Open: always
 import sys
 
 import numpy as np
@@ -23,7 +22,8 @@ def carriers(hz_per_s, *hz):
 
 hum = np.sin(2 * np.pi * 50 * seconds)
 envelopes = {1: carriers(2000, 0, 40), 3: carriers(1000, 0, 100), 5: carriers(500, 0, 100),
-             7: carriers(300, 0, 83, 190), 9: 6 * (1 + 0.9 * hum) * np.exp(8j * moves * hum)}
+             7: carriers(300, 0, 83, 190), 9: 6 * (1 + 0.9 * hum) * np.exp(8j * moves * hum),
+             11: carriers(500, 0, 47, 128, 210), 13: carriers(-1500, 0, 31, 139, 257)}
 sky = sum(each * np.exp(2j * np.pi * (channel - 8) * WIDTH * seconds) for channel, each in envelopes.items())
 lab = Scratch()
 lab.setUp()
