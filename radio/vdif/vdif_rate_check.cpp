@@ -75,9 +75,16 @@ bool VdifRateCheck::is_of_a_lower_rate(const Second& next) const {
   if (!turns_there || length() == frame || lacking <= std::max(few, second_->widest_gap)) return false;
   const auto samples_in = [&](Duration time) { return to_seconds(time) * static_cast<double>(rate_); };
   const auto sent = static_cast<double>(length() - place_of(second_->first));
+  const double silence = samples_in(next.began - second_->heard) - static_cast<double>(frame);
+  // A digitiser may blank so little. Its numbers are then the same, so only frames that just fill the second can tell.
+  if (lacking <= rate_ / 10) {
+    const double due = sent * static_cast<double>(rate_) / static_cast<double>(length());
+    const double error = std::abs(samples_in(next.began - second_->began) - due);
+    return std::max(silence, error) < static_cast<double>(lacking) / 4;
+  }
   const double took = samples_in(second_->heard - second_->began);
   const double half_of_lacking = static_cast<double>(lacking) / 2;
-  const bool pauses = samples_in(next.began - second_->heard) > half_of_lacking + static_cast<double>(frame);
+  const bool pauses = silence > half_of_lacking;
   // If an earlier second went further, only the times can show that this one is whole.
   if (longest_ - length() > lacking / 10) return !pauses && took > sent + half_of_lacking;
   return !pauses || took < sent / 2;
@@ -93,7 +100,7 @@ void VdifRateCheck::judge(const Second& next) {
   const std::int64_t suspected = suspicion_ ? suspicion_->length : rate_;
   if (is_of_a_lower_rate(next)) {
     suspect();
-  } else if (suspected < rate_ ? samples > suspected + (rate_ - suspected) / 10 : is_near_the_end) {
+  } else if (is_near_the_end || (suspected < rate_ && samples > suspected + (rate_ - suspected) / 10)) {
     suspicion_.reset();
     was_right_ |= is_near_the_end;
   }

@@ -111,6 +111,38 @@ TEST_F(PacketRates, SoAreTheyFromTheStartIfTheyPauseOrLoseTheLikeElsewhere) {
   EXPECT_EQ(taken(), 8 * 85);
 }
 
+TEST_F(PacketRates, SecondsThatLackUpToATenthAreTakenAtAnyPace) {
+  for (const Position sent : {90, 95, 97}) {
+    for (const Duration period : {0us, 10us, 5000us, 10000us, 12000us}) {
+      for (const bool pauses : {true, false}) {
+        start(pauses);
+        for (std::int64_t second = 0; second < 8; ++second) {
+          send(second, 0, sent, period);
+          if (pauses) now += std::max<Duration>(1s - sent * period, 0s);
+        }
+        pauses ? receiver->sequencer().advance(now + 1min) : receiver->sequencer().finish();
+        EXPECT_EQ(taken(), 8 * sent) << period.count() << " " << pauses;
+      }
+    }
+  }
+}
+
+TEST_F(PacketRates, SoAreTheyIfADelayHidesThePauseNowAndThen) {
+  start(true);
+  for (std::int64_t second = 0; second < 8; ++second) {
+    const Duration delay = second % 2 * 30ms;
+    send(second, 0, 96), send(second, 96, 97, 10ms + delay), now += 30ms - delay;
+  }
+  EXPECT_EQ(taken(), 8 * 97);
+}
+
+TEST_F(PacketRates, NoneOfASlightlyLowerRateIsTakenIfItsFramesFillTheSeconds) {
+  for (const Position rate : {90, 95, 97}) {
+    start(true), send(0, 40, rate, Duration(1s) / rate), seconds(1, 8, rate);
+    EXPECT_EQ(taken(), 0) << rate;
+  }
+}
+
 TEST_F(PacketRates, LossRepeatsAndDisorderHideNoWrongRateAndDisproveNoRightOne) {
   std::mt19937 random;
   for (int trial = 0; trial < 50; ++trial) {

@@ -2,17 +2,17 @@
 """docs/digitisers.md: packets of another rate are malformed, and exit code 0 means that the feed has all of a capture.
 
 A stream of half the feed's rate, or `twice` it, is dealt out over two addresses. In `invalid` it has one address, and
-each second's first frame is invalid. In `slightly` a sound stream has 125 frames in each second, and the feed 128.
+each second's first frame is invalid.
 It must be refused within three seconds. With --control it is a plain stream of half the rate."""
 # Bug: 1926
-# Cases: twice, invalid, slightly
+# Cases: twice, invalid
 import sys
 
 from radio_support.packets import pcap
 from support.lab import F, START, Lab, ok, said, vdif
 
 case = "plain" if "--control" in sys.argv else (sys.argv[1:] or ["half"])[0]
-rate, feeds_rate = {"twice": (200, 100), "slightly": (125, 128)}.get(case, (100, 200))
+rate, feeds_rate = {"twice": (200, 100)}.get(case, (100, 200))
 ports = [7148, 7149] if case in ("half", "twice") else [7148]
 PACKETS = [vdif(n, rate, b"\x05" * F, invalid=case == "invalid" and n % rate == 0) for n in range(20 * rate)]
 

@@ -4,7 +4,6 @@
 A digitiser sends nothing in the last 3% of each second, as while a noise diode is on. In `fill` the recorder has put
 its pattern there. The rate is the right one. With --control the 3% lie amid the second."""
 # Bug: 2064
-# Open: always
 # Cases: fill
 import sys
 
