@@ -76,7 +76,7 @@ class Observation(unittest.TestCase):
         for antenna, first in ((0, 0), (1, 1000), (2, 1100)):
             fed = self.feed(f"ant{antenna}", streams[antenna], "--from", first, "--until", self.rounds)
             self.assertEqual(fed.returncode, 0, fed.stderr)
-        self.assertEqual((self.cluster.finish()[0], self.operator.wait()), (0, 0))
+        self.assertEqual((self.cluster.finish()[0], self.operator.wait()), (0, 2))  # It has refused an order.
 
         signals = 16.0 * codes - 24
         for frame in (7, 8, 300, 20, 400):
