@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "cluster/live_receiver.hpp"
+#include "cluster/live_run.hpp"
 
 namespace tidelock {
 namespace {
@@ -396,12 +397,7 @@ std::string Sources::complaint(const Job& job, const State& state, LogId feed) c
   return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
 }
 
-// Then no recording of it was finished when its sources were chosen.
-bool Sources::is_live() const {
-  const std::chrono::microseconds submitted(plan_.first_submitted_at != 0 ? plan_.first_submitted_at
-                                                                          : plan_.submitted_at);
-  return start_time_ && to_seconds(submitted - 1min) < static_cast<double>(*start_time_);
-}
+bool Sources::is_live() const { return start_time_ && is_live_run(plan_, *start_time_); }
 
 std::vector<SourceReport> Sources::report() const {
   const Time now = access_.loop.now();
