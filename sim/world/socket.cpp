@@ -74,10 +74,6 @@ void Socket::enqueue(Packet packet) {
   const Duration on_wire(packet.size() * 1'000'000'000 /
                          (path != paths.end() ? path->second : weather.bytes_per_second));
   wire_busy_until_ = std::max(wire_busy_until_, world_.now()) + on_wire;
-  for (Computer* end : {&peer_->computer_, &computer_}) {
-    if (&peer_->computer_ != &computer_)
-      wire_busy_until_ = end->sickness.through_card(this, packet.size(), wire_busy_until_, world_.now());
-  }
   if (&peer_->computer_ != &computer_)
     wire_busy_until_ = computer_.sickness.through_port(packet.size(), wire_busy_until_, world_.now());
   packet.arrival = wire_busy_until_ + weather.network.draw(world_.random());
@@ -91,6 +87,13 @@ void Socket::enqueue(Packet packet) {
 void Socket::await_next() {
   if (awaiting_ || blocked_ || inbox_.empty()) return;
   awaiting_ = true;
+  // Only now is it known with how many others this packet shares a card.
+  Time passed = world_.now();
+  for (Computer* end : {&peer_->computer_, &computer_}) {
+    if (&peer_->computer_ != &computer_)
+      passed = end->sickness.through_card(this, inbox_.front().size(), passed, world_.now());
+  }
+  inbox_.front().arrival = std::max(inbox_.front().arrival, passed);
   if (process_) {
     world_.at(inbox_.front().arrival, *process_, [this] { arrive(); });
   } else {

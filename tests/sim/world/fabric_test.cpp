@@ -45,6 +45,22 @@ TEST_F(SimNetwork, MessagesArriveInOrderDespiteJitterAndSpikes) {
   EXPECT_TRUE(std::ranges::is_sorted(far.received));
 }
 
+TEST_F(SimNetwork, AQueueGetsAllOfASlowCardOnceTheOthersAreDone) {
+  std::array<End, 10> brief, accepted;
+  std::size_t count = 0;
+  server.network().serve(Lane::frames,
+                         [&](ConnectionPtr connection) { accepted[count++].adopt(std::move(connection)); });
+  for (End& end : brief) end.adopt(client.network().dial(b.address(), Lane::frames));
+  world.run_for(10ms);
+  a.sickness.card_bytes_per_second = 100'000;
+  for (End& end : brief) end.send(1, 1000);
+  for (int i = 0; i < 100; ++i) near.send(1, 1000);
+  world.run_for(1050ms);
+  EXPECT_LT(far.received.size(), 100);
+  world.run_for(150ms);
+  EXPECT_EQ(far.received.size(), 100);
+}
+
 TEST_F(SimNetwork, ADialIsRefusedUnlessALiveProcessServesTheLane) {
   End wrong_lane, nowhere, dead;
   wrong_lane.adopt(client.network().dial(b.address(), Lane::frames));
