@@ -14,6 +14,7 @@ import subprocess
 import threading
 import time
 from collections import namedtuple
+from contextlib import suppress
 
 from shards import shard_bytes
 
@@ -58,15 +59,24 @@ class Disk:
             threading.Thread(target=self._keep_room, daemon=True).start()
 
     def _keep_room(self):
-        """Feeds keep to the wall clock, so on a slow host they would fill a disk that no fault has touched."""
+        """Feeds keep to the wall clock, so on a slow host they would fill a disk that no fault has touched.
+        It grows only while most of it is logs: an agent that wastes room on anything else still fills it."""
         while True:
             time.sleep(0.5)
             with self._sizing:
                 if not os.path.ismount(self.root):
                     return
                 usage = shutil.disk_usage(self.root)
-                if usage.free < LEAST_ROOM_BYTES and not (self.root / "ballast").exists():
+                if usage.free >= LEAST_ROOM_BYTES or (self.root / "ballast").exists():
+                    continue
+                if 2 * self._bytes_of_logs() > usage.used:
                     subprocess.run(["mount", f"-oremount,size={usage.total + LEAST_ROOM_BYTES}", self.root])
+
+    def _bytes_of_logs(self):
+        total = 0
+        with suppress(FileNotFoundError):  # It is asked again in a moment.
+            total = sum(path.stat().st_size for path in self.folder.glob("runs/*/logs/*.log"))
+        return total
 
     def _mount(self):
         if self.kind != "folder":

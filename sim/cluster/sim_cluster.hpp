@@ -26,7 +26,8 @@ class SimMachine {
   Computer& computer() const { return computer_; }
   bool running() const { return agent_ != nullptr && agent_->alive(); }
   Process* node_process(NodeId node) const { return running() ? host_->node_process(node) : nullptr; }
-  // These two only while it is running.
+  // These three only while it is running.
+  Incarnation incarnation() const { return view_->incarnation(); }
   const Process& agent() const { return *agent_; }
   const ClusterMap& map() const { return view_->map(); }
   // Powers it on if need be, and starts an agent unless one is running.

@@ -111,6 +111,12 @@ RoundSet Aftermath::in_doubt(const LogLayout& layout, const RoundSet& no_copy) c
 
 std::string Aftermath::still_awaited() const {
   if (plan().logs.empty() || clients_.status().logs.empty()) return "the run never started";
+  // Until the plan has the last faults, a log may seem open that is about to close.
+  for (const Machine& known : plan().machines) {
+    const SimMachine& machine = cluster_.machine(known.name);
+    if (known.up && (!machine.running() || machine.incarnation() != known.incarnation))
+      return known.name + " is still taken for up";
+  }
   const std::vector<RoundSet> no_copy = referee_.unreadable();
   std::size_t workers = 0;
   for (MachineId id = 0; id < plan().machines.size(); ++id)
@@ -127,6 +133,8 @@ std::string Aftermath::still_awaited() const {
   for (LogId log = 0; log < plan().logs.size(); ++log) {
     const LogLayout& layout = plan().logs[log];
     if (layout.tail.is_being_sealed()) return layout.title() + " is closed";
+    if (layout.tail.state == TailState::open && !plan().is_present(layout.tail.ensemble.head()))
+      return layout.title() + " has lost its head";
     catching_up |= layout.catching_up();
     RoundSet expected = in_doubt(layout, no_copy[log]);
     readers_wait |= !expected.empty();

@@ -16,10 +16,13 @@ std::size_t RackJudge::racks_in_service() const {
 
 void RackJudge::judge_plan(const Plan& before) {
   if (before.logs.empty()) return;
-  // A step decides by the map before it, and the same write may then put a third rack back in service.
+  // A step decides by the map before it, and the same write may then put a third rack back in service. What it chose is
+  // left to judge_open_logs().
   const bool chose_among_too_few = std::exchange(has_too_few_, racks_in_service() < 3);
   if (has_too_few_) return void(has_had_too_few_ = true);
-  if (chose_among_too_few) return;
+  if (chose_among_too_few) return void(has_third_rack_under_ = cluster_.map().coordinator.incarnation);
+  // A new coordinator first calls the roll.
+  if (std::exchange(has_third_rack_under_, 0) == cluster_.map().coordinator.incarnation) judge_open_logs(before);
   Machines unfit = 0;
   for (MachineId id = 0; id < plan().machines.size(); ++id) {
     const Drive& drive = cluster_.machine(plan().machines[id].name).computer().drive();
@@ -49,6 +52,18 @@ void RackJudge::judge_ensemble(const LogLayout& layout, const Ensemble& ensemble
           std::popcount(rack & members), layout.title());
   }
   ++tally_["epochs spread over racks"];
+}
+
+// Also those that were opened among too few racks, unless they are on their way out.
+void RackJudge::judge_open_logs(const Plan& before) {
+  for (LogId log = 0; log < before.logs.size(); ++log) {
+    const Tail& tail = plan().logs[log].tail;
+    if (tail.successor || before.logs[log].tail.successor) {  // It takes its turn first, and may be as old.
+      has_third_rack_under_ = cluster_.map().coordinator.incarnation;
+    } else if (tail.state == TailState::open) {
+      judge_ensemble(plan().logs[log], tail.ensemble);
+    }
+  }
 }
 
 // The rounds that a seal takes in count as acknowledged. With two racks away, a wide code may not fit the others.

@@ -20,6 +20,7 @@ class RackJudge {
   Machines bit_of(MachineId id) const;
   std::size_t racks_in_service() const;
   void judge_ensemble(const LogLayout& layout, const Ensemble& ensemble) const;
+  void judge_open_logs(const Plan& before);
   void judge_segment(LogId log, const Segment& segment) const;
   void judge_trim(LogId feed) const;
 
@@ -27,6 +28,7 @@ class RackJudge {
   const Scenario& scenario_;
   Referee& referee_;
   Tally& tally_;
+  Incarnation has_third_rack_under_ = 0;  // The coordinator that brought it, until all logs have been judged.
   bool has_too_few_ = false;
   bool has_had_too_few_ = false;  // Racks in service, so that what was saved then was promised nothing.
   bool has_missed_two_ = false;   // Racks that had a machine down or full at one time.

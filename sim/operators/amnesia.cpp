@@ -133,6 +133,12 @@ void Amnesia::on_new_map() {
   ++tally_[fmt::format("recoveries without {} of the disks", cluster_.map().unheard.size())];
 }
 
+bool Amnesia::have_all_caught_up() const {
+  return std::ranges::all_of(cluster_.machines(), [&](const SimMachine& each) {
+    return !each.running() || caught_up_.contains(each.agent().id());
+  });
+}
+
 bool Amnesia::knows_all_orders() const {
   const ClusterMap& map = cluster_.map();
   // Records from while the cluster was forming may not even list a machine.

@@ -22,6 +22,8 @@ class Amnesia {
   bool knows_all_orders() const;
   // One disk is unheard, and at a recovery some machine had restarted since etcd first lost its data, or not caught up.
   bool may_await_a_disk() const { return may_have_old_disks_ && cluster_.map().unheard.size() == 1; }
+  // That excuse takes the agents' word for not having caught up, so they must not say so for ever.
+  bool have_all_caught_up() const;
   // Changes with each map in which the runs may have waited for such a disk.
   std::uint64_t waits_for_a_disk() const { return waits_for_a_disk_; }
   // Changes whenever an answer that is on its way may have come from records that lacked something.

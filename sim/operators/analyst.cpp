@@ -57,17 +57,18 @@ Analyst::Analyst(SimCluster& cluster, Ledger& ledger, Operator& person, const Am
 
 std::string Analyst::rerun(const Account* source, bool audit) {
   if (source == nullptr || jobs_.size() >= kMostJobs) return {};
-  operator_.ask({Verb::status, source->run()}, [=, this](const Answer& answer, bool) {
+  operator_.ask({Verb::status, source->run()}, [=, this](const Answer& answer, bool sound) {
     if (answer.status.run != source->run()) return;
     RerunWish wish{.audit = audit, .at_once = static_cast<std::uint32_t>(random_.below(4))};
     if (random_.chance(0.6)) wish.from = random_.below(answer.status.progress() + 1);
     if (random_.chance(0.5)) wish.to = std::min(kMostRounds, wish.from.value_or(0) + random_.any_scale(1, 128));
-    submit(*source, answer.status, wish, false);
+    submit(*source, answer.status, wish,
+           sound && cluster_.map().unheard.empty() ? Occasion::sound : Occasion::in_doubt);
   });
   return source->name;
 }
 
-bool Analyst::submit(const Account& source, const Status& status, const RerunWish& wish, bool must_succeed) {
+bool Analyst::submit(const Account& source, const Status& status, const RerunWish& wish, Occasion occasion) {
   std::vector<RunOptions> pieces;
   try {
     pieces = plan_reruns({status, *source.graph(), status}, *source.graph(), wish);
@@ -83,7 +84,8 @@ bool Analyst::submit(const Account& source, const Status& status, const RerunWis
             source.name, rerun.span.end, rerun.ends[output.node]);
     }
     const RunId run = random_.next() | 1;
-    Job& job = jobs_[run] = {.source = &source, .options = options, .must_succeed = must_succeed};
+    Job& job = jobs_[run] = {.source = &source, .options = options, .must_succeed = occasion == Occasion::at_the_end};
+    if (occasion != Occasion::in_doubt) job.strikes = amnesia_.strikes();
     Graph graph = *source.graph();
     if (wish.audit && random_.chance(0.5)) plant(job, graph);
     job.graph = std::make_shared<Graph>(std::move(graph));
@@ -154,7 +156,7 @@ void Analyst::judge_map() {
     // Each of these loses something that it needs: a disk its checkpoint, and etcd the word that its rounds are held.
     const bool is_excused =
         !job.must_succeed &&
-        (amnesia_.strikes() > 0 || (plan->failure.starts_with("no disk has") && operator_.has_wiped_any()));
+        (has_met_a_loss_of_etcd(job) || (plan->failure.starts_with("no disk has") && operator_.has_wiped_any()));
     check(plan->state != RunState::failed || is_excused, "finishes", "{} failed: {}", plan->name, plan->failure);
     if (std::exchange(job.ended, plan->ended()) || !plan->ended()) continue;
     if (plan->state == RunState::failed) ++tally_["re-runs that failed with reason"];
@@ -173,7 +175,7 @@ void Analyst::judge_verdict(const Plan& plan, const Job& job) {
   if (!plan.findings.first) {
     const Verdict verdict = Verdict::judge(*job.graph, claim, compared);
     // With etcd goes the account of what had been compared, and without outputs there are only fingerprints.
-    const bool is_excused = (!job.must_succeed && amnesia_.strikes() > 0) || job.graph->outputs.empty();
+    const bool is_excused = has_met_a_loss_of_etcd(job) || job.graph->outputs.empty();
     check(verdict.is_identical() || is_excused, "audit", "{} {}", plan.name, verdict.headline());
     check(compared.open_seams(claim.ran.size()).empty(), "audit", "{} {}", plan.name, verdict.headline());
     ++tally_[!verdict.is_identical()                            ? "audits that could not tell"
@@ -230,13 +232,14 @@ void Analyst::reckon() {
     const Status status = cluster_.ask({.run = run}, kPatience).value();
     const Rounds saved{0, account.is_barred ? saved_end(account, status) : kMostRounds};
     const bool is_whole = std::ranges::none_of(status.logs, &LogStatus::trimmed) && !saved.empty();
-    check(submit(account, status, {.audit = true}, true) || !is_whole, "audit", "{} cannot be audited", account.name);
+    check(submit(account, status, {.audit = true}, Occasion::at_the_end) || !is_whole, "audit", "{} cannot be audited",
+          account.name);
     for (const Pinned& pinned : pins_) {
       if (pinned.run != &account || !pinned.pin.cut) continue;
       // A pin may reach into the future, and a run that cannot go on never gets there.
       const Rounds span = pinned.pin.span.within(saved);
       if (span.empty()) continue;
-      const bool is_audited = submit(account, status, {true, span.first, span.end}, true);
+      const bool is_audited = submit(account, status, {true, span.first, span.end}, Occasion::at_the_end);
       check(is_audited, "pinned", "{} of {} cannot be audited", pinned.name, account.name);
       tally_["pins audited behind the trimming"] += status.logs[0].trimmed > pinned.pin.span.first ? 1 : 0;
     }

@@ -32,6 +32,7 @@ class Analyst {
     bool accepted = false;
     bool ended = false;
     bool must_succeed = false;
+    std::optional<std::uint64_t> strikes;  // Against etcd, when it was planned. None unless every disk had been heard.
   };
   struct Pinned {
     const Account* run = nullptr;
@@ -40,7 +41,9 @@ class Analyst {
   };
 
   std::string rerun(const Account* source, bool audit);
-  bool submit(const Account& source, const Status& status, const RerunWish& wish, bool must_succeed);
+  enum class Occasion : std::uint8_t { in_doubt, sound, at_the_end };
+  bool submit(const Account& source, const Status& status, const RerunWish& wish, Occasion occasion);
+  bool has_met_a_loss_of_etcd(const Job& job) const { return job.strikes != amnesia_.strikes(); }
   void plant(Job& job, Graph& graph);
   void judge_verdict(const Plan& plan, const Job& job);
   void judge_outputs(const Plan& plan, const Job& job);

@@ -30,6 +30,7 @@ void Reckoning::run(const Amnesia& amnesia) {
   finish_all();
   delete_forks();  // A disk that a recovery heard, but that missed the seal, may have made one since.
   await("finishes", [&] { return any_problem(); });
+  await("finishes", [&] { return amnesia.have_all_caught_up() ? "" : "a machine that restarted never catches up"; });
   for (const Account* account : kept_) check(!account->owes_output(), "stranded", "{} never caught up", account->name);
   read_all();
   ledger_.check_copies(2, "clean-status");

@@ -279,7 +279,7 @@ TEST_P(Policy, ASendersOwnMachineLosesItsWorkIfItsCardIsTheSlowOne) {
   const LogId sent = (feed + kFeeds - 1) % kFeeds;
   const MachineId its_head = head(sent);
   computer(victim).sickness.card_bytes_per_second = of_a_feed(3);
-  run_for(30s);  // What a simulated card has queued goes no faster once the card is free.
+  run_for(30s);
   EXPECT_EQ(plan().generation, 2U);
   EXPECT_EQ(nodes_on(victim), 0);
   EXPECT_EQ(head(sent), its_head);
@@ -390,10 +390,14 @@ TEST_P(Policy, ManySlowMachinesAreOverload) {
 
 TEST_P(Policy, OnlyTheCoordinatorIsDialledWhileNothingFails) {
   start();
-  run_for(10s);  // Until the first record has been copied.
   std::set<Address> dialled;
-  world.fabric().route = [&](const Address& address, Lane) { return *dialled.insert(address).first; };
-  run_for(14s);
+  const Time first_records_are_copied =
+      world.now() + 10s;  // Some go to a machine that has had no snapshot from theirs.
+  world.fabric().route = [&](const Address& address, Lane lane) {
+    if (lane != Lane::checkpoint || world.now() > first_records_are_copied) dialled.insert(address);
+    return address;
+  };
+  run_for(24s);
   world.fabric().route = nullptr;
   EXPECT_THAT(dialled, testing::ElementsAre(cluster.map().coordinator.address));
 }

@@ -68,7 +68,10 @@ TEST_F(Tombstones, AreLeftAloneWhileTwoMachinesStillHaveThem) {
 }
 
 // A power cut may undo removals. Here the files that it brings back have more rounds than the deletion knew of.
-TEST_F(Tombstones, ReplaceTheEarlierPlansInTheirOwnFolder) {
+// Only if etcd is lost too are they read before they are removed again.
+struct TombstonesAfterAPowerCut : Tombstones, testing::WithParamInterface<bool> {};
+
+TEST_P(TombstonesAfterAPowerCut, ReplaceTheEarlierPlansInTheirOwnFolder) {
   start(3, {.clock = {Pacing::greedy}});
   ASSERT_TRUE(feed({0, 100}));
   world.run_for(2s);
@@ -85,10 +88,13 @@ TEST_F(Tombstones, ReplaceTheEarlierPlansInTheirOwnFolder) {
   for (const auto& [path, bytes] : removed) {
     if (!drive.visible(path)) drive.plant(path, path.ends_with(".log") ? bytes + bytes : bytes);
   }
+  if (GetParam()) lose_etcd();
   start_all();
   world.run_for(10s);
+  if (GetParam()) recover(3);
   EXPECT_THAT(cluster.ask({Verb::list}, 10s).value().runs, testing::IsEmpty());
 }
+INSTANTIATE_TEST_SUITE_P(EtcdIsLost, TombstonesAfterAPowerCut, testing::Bool());
 
 TEST(Tombstone, CoversOutputThatWasTrimmedBeforeTheDisksWereAskedForItsEnd) {
   Plan old;
