@@ -44,4 +44,4 @@ None lost a round or gave a wrong byte.
 | 2713007673, shifts, with the remedies | Two histories of a run with no feed were joined. The one whose output was kept ended at 65, and the other had trimmed to 67. The joined output began at 62, so a trim that status had shown was partly undone. | None. It was found last, and has no test. | |
 
 The second to fifth passed at b6d18e0a once their remedies were put in. The first was not run again.
-Each test was seen to fail without its remedy, but for `ReplaceTheEarlierPlansInTheirOwnFolder`, which passes without it too. So only the seed shows that remedy at work.
+Each test was seen to fail without its remedy, but for `ReplaceTheEarlierPlansInTheirOwnFolder`, which needed [a second case](where-the-checks-look-away.md) for that.

@@ -143,7 +143,7 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 | 2025657, analysts | A pin was asked for again after a recovery, so both histories had one of their own, and that kept a fork with the same bytes. | A pin that the run has too, with the same span, does not keep a fork. One that only the fork has does, and the check now allows that. |
 
 Two crowded seeds of 20,000 had a card that stayed too slow for the reports that crossed it. An agent queued up to 1 MiB of them, so its machine seemed alive while all that it said was minutes old.
-It now skips a report if 16 KiB are waiting, which mends 4011979. **4010369 is still open**: there the slow card is the coordinator's. No generation is seen to have started, so the run's pace is never
+It now skips a report if 16 KiB are waiting, which mends 4011979. 4010369 became bug [129](../bugs/129-slow-card-on-the-coordinator.md), since fixed: there the slow card is the coordinator's. No generation is seen to have started, so the run's pace is never
 known and nobody is suspected. The machine with the largest reports is called dead again and again, and its nodes come home each time. Nothing measures how old a report is, which would show the coordinator that it should give way.
 
 ## After the excuses were narrowed
