@@ -50,4 +50,4 @@ But input had been destroyed on purpose, so the judge did not wait for the run t
 The simulated card fixed a packet's share when it was queued, so a deep queue stayed slow long after the other connections had closed. A packet now gets its share when its turn comes. All ten pass, with the test's limits unchanged.
 `SimNetwork.AQueueGetsAllOfASlowCardOnceTheOthersAreDone` holds the card to its speed from both sides.
 
-The other seeds showed bugs [1985](../bugs/1985-old-etcd-deletes-a-fork.md), [1986](../bugs/1986-overtaken-replay-is-accepted.md) and [1987](../bugs/1987-sound-machine-blamed-for-a-silent-one.md).
+The other seeds showed bugs [1985](../bugs/1985-old-etcd-deletes-a-fork.md), [1986](../bugs/1986-overtaken-replay-is-accepted.md), [1987](../bugs/1987-sound-machine-blamed-for-a-silent-one.md), [1988](../bugs/1988-reports-pile-up-in-the-kernel.md) and [1989](../bugs/1989-read-waits-for-output-whose-input-is-lost.md).

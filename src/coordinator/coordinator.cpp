@@ -261,11 +261,20 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
     for (const MachineId id : open.keepers().with_orders()) keepers.insert(seen.machines.at(id).incarnation);
   }
   const std::set<MachineId> caught_up = state_.recovery.caught_up(map());
+  // A kernel may queue minutes of reports on a slow path. Only a new connection gets rid of them.
+  constexpr Duration kLongestStale = 10s;
+  std::vector<const Session*> clogged;
   for (auto& [id, session] : sessions_) {
     if (!session.machine) continue;
     const bool is_awaited = keepers.contains(session.machine->incarnation) && session.connection->queued_bytes() == 0;
     if (!std::exchange(session.owed_directive, false) && !is_awaited) continue;
     const MachineId machine = seen.find_machine(session.machine->name);
+    session.stale_since =
+        state_.detector.is_far(machine) ? std::optional(session.stale_since.value_or(loop_.now())) : std::nullopt;
+    // A plan and its graph may be on their way, and would never arrive.
+    if (session.stale_since && loop_.now() - *session.stale_since > kLongestStale &&
+        !state_.recovery.wanted_from(machine))
+      clogged.push_back(&session);
     Directive directive{map().history.now(),
                         has_store(),
                         {},
@@ -282,6 +291,7 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
     }
     send(*session.connection, directive);
   }
+  for (const Session* session : clogged) sessions_.close(*session);
 }
 
 bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience + grace_for_logs(map()); }

@@ -35,6 +35,7 @@ class Coordinator {
     ConnectionPtr connection;
     std::optional<Machine> machine;  // An agent's.
     bool owed_directive = false;
+    std::optional<Time> stale_since;  // All its reports have been old when they came.
     Sequence map_sent = 0;
     std::optional<RequestHandler> request;  // A client's.
     Lifetime life;
