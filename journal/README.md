@@ -150,6 +150,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [An hour of faults](testing/an-hour-of-faults.md)
 - [What the fixes since 5a247431 cost](testing/cost-of-the-fixes.md)
 - [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md)
+- [Where the checks look away](testing/where-the-checks-look-away.md)
 
 ## Bugs
 
@@ -781,10 +782,10 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1904: A partition is settled in favour of a full disk, and the run stands](bugs/1904-partition-favours-a-full-disk.md)
 - [1905: A source stays on a machine that can start only its keeper](bugs/1905-source-stays-where-only-its-keeper-starts.md)
 - [1906: Three machines that are short of memory fail a run, though others are idle](bugs/1906-three-small-machines-fail-a-run.md)
-- [1907: The slow head of a run's only feed is never replaced](bugs/1907-only-feeds-slow-head-stays.md) **(open)**
-- [1908: An output's head that loses only large packets is never replaced](bugs/1908-outputs-head-that-loses-large-packets-stays.md) **(open)**
-- [1909: A pin keeps output that cannot be computed again, and that then bars a drain](bugs/1909-pins-first-output-cannot-be-made-again.md) **(open)**
-- [1910: A thin feed hides that its head's other feed commits nothing](bugs/1910-thin-feed-hides-a-stalled-one.md) **(open)**
+- [1907: The slow head of a run's only feed is never replaced](bugs/1907-only-feeds-slow-head-stays.md)
+- [1908: An output's head that loses only large packets is never replaced](bugs/1908-outputs-head-that-loses-large-packets-stays.md)
+- [1909: A pin keeps output that cannot be computed again, and that then bars a drain](bugs/1909-pins-first-output-cannot-be-made-again.md)
+- [1910: A thin feed hides that its head's other feed commits nothing](bugs/1910-thin-feed-hides-a-stalled-one.md)
 - [1911: One source that lacks descriptors has sound ones killed](bugs/1911-source-short-of-descriptors-has-others-killed.md)
 - [1912: A pool of threads that aborts on one short machine still fails the run](bugs/1912-thread-pool-aborts-on-a-short-machine.md)
 - [1920: A sound recording is flagged while its first second is read slowly](bugs/1920-slow-recordings-first-second-is-flagged.md)
@@ -793,7 +794,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1923: A file of gains puts the next scan off](bugs/1923-file-of-gains-puts-a-scan-off.md) **(open)**
 - [1924: A dump that is waiting overwrites another's finished files](bugs/1924-two-dumps-spoil-a-file.md)
 - [1925: One antenna's flags put a guest `--from now` off](bugs/1925-one-antenna-puts-a-guest-off.md)
-- [1926: A wrong sample rate passes for a whole night](bugs/1926-wrong-rate-passes-for-good.md)
+- [1926: A wrong sample rate passes for a whole night](bugs/1926-wrong-rate-passes-for-good.md) **(open)**
 - [1927: One bad frame number ends `feed --vdif`](bugs/1927-one-bad-frame-number-ends-a-recording.md)
 - [1928: A run that is stopped before its stage's crashes fail it cannot be audited](bugs/1928-stopped-run-with-a-crash-cannot-be-audited.md)
 - [1929: Python's `feed` still pads a short frame, and acknowledges it](bugs/1929-python-pads-nested-rows.md)
@@ -826,6 +827,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1985: An etcd from before a fork brings its run back empty, and the fork is deleted](bugs/1985-old-etcd-deletes-a-fork.md)
 - [1986: A replay that trimming has overtaken is accepted, and then fails](bugs/1986-overtaken-replay-is-accepted.md)
 - [1987: A sound machine is set aside for missing one that is silent](bugs/1987-sound-machine-blamed-for-a-silent-one.md)
+- [1988: Reports pile up in the kernel, and a log stays closed for minutes](bugs/1988-reports-pile-up-in-the-kernel.md)
+- [1989: A read waits for output that cannot be computed again](bugs/1989-read-waits-for-output-whose-input-is-lost.md) **(open)**
 - [2010: An idle run cannot be exported after a burst](bugs/2010-idle-run-cannot-be-exported.md)
 - [2011: An idle run cannot be audited after a burst](bugs/2011-idle-run-cannot-be-audited.md) **(open)**
 - [2012: Python's `feed` refuses a buffer of characters that has a zero](bugs/2012-python-refuses-a-buffer-with-zeros.md)
@@ -835,23 +838,29 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2016: After a fork, a feed that a guest does not read bars it](bugs/2016-another-feed-bars-a-guest-of-shared-rounds.md) **(open)**
 - [2017: Two agents with --no-encrypt take over a cluster that encrypts](bugs/2017-agents-without-a-cipher-take-over.md) **(open)**
 - [2018: `--help` and `--version` print nothing on a full pipe that does not block](bugs/2018-help-is-lost-on-a-full-pipe.md)
-- [2030: A receiver logs the spool of another station](bugs/2030-spool-of-another-station.md) **(open)**
-- [2031: A receiver with `--dir` gives up after its hold, though it has a spool](bugs/2031-receiver-leaves-a-stopped-folder.md) **(open)**
-- [2032: A stop makes the cluster forget where a spool is](bugs/2032-stop-forgets-a-spool.md) **(open)**
-- [2033: Lone packets are not fetched from the standby's spool](bugs/2033-lone-packets-after-a-wait.md) **(open)**
-- [2035: A deaf receiver is not replaced while its feed waits](bugs/2035-deaf-stand-in.md) **(open)**
-- [2036: A mistyped command deletes the spool](bugs/2036-mistyped-command-deletes-a-spool.md) **(open)**
-- [2037: An agent's restart while its spool is being logged loses the rest](bugs/2037-restart-while-a-spool-is-logged.md) **(open)**
-- [2038: A short spool is not awaited for ten seconds](bugs/2038-short-spool-is-not-awaited.md) **(open)**
-- [2039: The waits for a standby add up, so a flapping antenna falls ever further behind](bugs/2039-waits-for-a-standby-add-up.md) **(open)**
-- [2040: A former source that dies leaves its spool unlogged](bugs/2040-former-receiver-is-not-restarted.md) **(open)**
-- [2041: A power cut loses the earlier of two spools](bugs/2041-power-cut-loses-the-first-spool.md) **(open)**
+- [2030: A receiver logs the spool of another station](bugs/2030-spool-of-another-station.md)
+- [2031: A receiver with `--dir` gives up after its hold, though it has a spool](bugs/2031-receiver-leaves-a-stopped-folder.md)
+- [2032: A stop makes the cluster forget where a spool is](bugs/2032-stop-forgets-a-spool.md)
+- [2033: Lone packets are not fetched from the standby's spool](bugs/2033-lone-packets-after-a-wait.md)
+- [2035: A deaf receiver is not replaced while its feed waits](bugs/2035-deaf-stand-in.md)
+- [2036: A mistyped command deletes the spool](bugs/2036-mistyped-command-deletes-a-spool.md)
+- [2037: An agent's restart while its spool is being logged loses the rest](bugs/2037-restart-while-a-spool-is-logged.md)
+- [2038: A short spool is not awaited for ten seconds](bugs/2038-short-spool-is-not-awaited.md)
+- [2039: The waits for a standby add up, so a flapping antenna falls ever further behind](bugs/2039-waits-for-a-standby-add-up.md)
+- [2040: A former source that dies leaves its spool unlogged](bugs/2040-former-receiver-is-not-restarted.md)
+- [2041: A power cut loses the earlier of two spools](bugs/2041-power-cut-loses-the-first-spool.md)
 - [2050: `recover` called an etcd current that had just been put back](bugs/2050-recover-calls-an-old-etcd-current.md)
-- [2060: A sound table is refused for a comment about something that is in no column](bugs/2060-unit-of-something-else-refuses-a-table.md) **(open)**
-- [2061: After an earlier outage, one silent antenna cuts a guest `--to now` short](bugs/2061-old-flags-cut-a-guest-short.md) **(open)**
+- [2060: A sound table is refused for a comment about something that is in no column](bugs/2060-unit-of-something-else-refuses-a-table.md)
+- [2061: After an earlier outage, one silent antenna cuts a guest `--to now` short](bugs/2061-old-flags-cut-a-guest-short.md)
 - [2062: In a recording of under ten minutes ago, `scan now` is put off to the clock's time](bugs/2062-scan-now-in-a-fresh-recording.md)
-- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md) **(open)**
-- [2064: A recording that lacks the end of each second is refused whole](bugs/2064-recording-without-each-seconds-end-is-refused.md) **(open)**
+- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md)
+- [2064: A recording that lacks the end of each second is refused whole](bugs/2064-recording-without-each-seconds-end-is-refused.md)
 - [2065: A digitiser of 4 bits that saturates at -7 and +7 loses 7% of the flux](bugs/2065-clipping-at-7-costs-flux.md) **(open)**
 - [2066: The beam of a guest that begins near round 0 lacks the start of its span](bugs/2066-early-guests-beam-lacks-its-start.md) **(open)**
-- [2067: A comment such as `# positions in feet (accuracy 0.1)` is ignored](bugs/2067-a-word-nearby-hides-a-unit.md) **(open)**
+- [2067: A comment such as `# positions in feet (accuracy 0.1)` is ignored](bugs/2067-a-word-nearby-hides-a-unit.md)
+- [2080: Two sides of a partition depose each other for ever](bugs/2080-two-sides-depose-each-other.md) **(open)**
+- [2081: A coordinator that hears both sides keeps the lone rack at work](bugs/2081-lone-rack-is-kept-at-work.md) **(open)**
+- [2082: A disk that fills during a partition keeps a sound machine aside](bugs/2082-disk-fills-in-a-partition.md) **(open)**
+- [2083: An orderly shutdown drops a plugin's fingerprints](bugs/2083-shutdown-drops-fingerprints.md) **(open)**
+- [2084: A replay replaces saved rounds whose sound copy is only away](bugs/2084-replay-vouches-for-itself.md)
+- [2100: A sound head is set aside when the other members receive slowly](bugs/2100-sound-head-is-blamed-for-slow-members.md) **(open)**
