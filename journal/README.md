@@ -786,7 +786,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1908: An output's head that loses only large packets is never replaced](bugs/1908-outputs-head-that-loses-large-packets-stays.md)
 - [1909: A pin keeps output that cannot be computed again, and that then bars a drain](bugs/1909-pins-first-output-cannot-be-made-again.md)
 - [1910: A thin feed hides that its head's other feed commits nothing](bugs/1910-thin-feed-hides-a-stalled-one.md)
-- [1911: One source that lacks descriptors has sound ones killed](bugs/1911-source-short-of-descriptors-has-others-killed.md)
+- [1911: One source that lacks descriptors has sound ones killed](bugs/1911-source-short-of-descriptors-has-others-killed.md) **(open)**
 - [1912: A pool of threads that aborts on one short machine still fails the run](bugs/1912-thread-pool-aborts-on-a-short-machine.md)
 - [1920: A sound recording is flagged while its first second is read slowly](bugs/1920-slow-recordings-first-second-is-flagged.md)
 - [1921: A stream that marks the end of each second invalid is dropped whole](bugs/1921-blanked-stream-is-dropped.md)

@@ -15,3 +15,5 @@
 **Test.** `tests/system/failover/source_short_of_descriptors_spares_the_others.py`.
 
 **Found by** a tester of the core.
+
+**Open** with only four descriptors left: `tests/system/failover/agents_at_their_last_descriptors_keep_their_sources.py` is the first form of that test.
