@@ -1,5 +1,6 @@
 #include "radio/packets/forwarder.hpp"
 
+#include "cluster/live_receiver.hpp"
 #include "log/frame_joiner.hpp"
 
 namespace tidelock::radio {
@@ -124,7 +125,9 @@ void Forwarder::watch_cluster() {
 void Forwarder::watch_old_gaps() {
   const Time now = view_.loop().now();
   const bool cannot_send = is_closed() || lacks_end_;
-  if (is_closed() && backlog_.is_half_full()) waited_end_ = backlog_.ready(), unanswered_ = 0;
+  if (!is_closed()) was_open_at_ = now;
+  if (is_closed() && (backlog_.is_half_full() || was_open_at_ <= now - kUsualClosure))
+    waited_end_ = backlog_.ready() + 1, unanswered_ = 0;  // If it is deaf now, an outage begins with its next round.
   const bool is_held_up = !cannot_send && client_->acked() < waited_end_ && first_awaited_gap() == client_->acked();
   held_up_since_ = is_held_up && std::exchange(held_up_at_, acked_) == acked_ ? std::min(held_up_since_, now) : kNever;
   if (held_up_since_ < now - kHandOverTime) ++unanswered_, held_up_since_ = now;

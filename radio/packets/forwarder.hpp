@@ -101,7 +101,8 @@ class Forwarder {
   Round scanned_ = 0;                   // up to this round.
   Time waiting_since_ = kNever;         // For a standby.
   Time stood_by_at_ = -kNever;
-  Round waited_end_ = 0;         // Rounds below this came while the feed waited. Others may have them only in a spool.
+  Time was_open_at_ = -kNever;
+  Round waited_end_ = 0;         // Rounds below this were due while the feed waited. Those who have them may be cold.
   Time held_up_since_ = kNever;  // By a gap among those.
   Round held_up_at_ = 0;
   int unanswered_ = 0;

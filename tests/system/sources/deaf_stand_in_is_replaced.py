@@ -2,8 +2,10 @@
 """The head is down, the feed waits, and the machine that is to listen in its place gets no packets. After 10 s others
 are tried, as when the feed is open.
 
-With --control it gets them."""
+With --control it gets them. With --hears-at-first it gets a few, and so is the head while it has two outages."""
 # Bug: 2035
+# Bug: 2260
+# Cases: --hears-at-first
 import sys
 from pathlib import Path
 
@@ -11,6 +13,7 @@ from support.lab import (PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports
                          power_off, until, write_graph)
 
 CONTROL = "--control" in sys.argv
+HEARS_AT_FIRST = "--hears-at-first" in sys.argv
 
 
 def listening():
@@ -25,7 +28,7 @@ def send_for(seconds):
 
 with Lab() as c:
     cluster_with_ports(c, 5)
-    write_graph(c, f"{RECEIVE} --hold 2")
+    write_graph(c, f"{RECEIVE} --hold {20 if HEARS_AT_FIRST else 2}")
     ok(c("submit", c.graph, "--machines", 5))
     need(until(lambda: c.healthy() and dish(c).get("source_pid"), 60), "no source")
     digitiser = Digitiser(c)
@@ -35,8 +38,12 @@ with Lab() as c:
     away = [head, *followers[2:]]
     power_off(c, away)
     need(chosen := until(listening, 30), "nobody listens")
+    if HEARS_AT_FIRST:
+        send_for(0.5)
     digitiser.deaf = set() if CONTROL else set(chosen)
-    send_for(20)
+    if HEARS_AT_FIRST:
+        assert until(lambda: set(listening()) - set(chosen), 30), "no other is tried"
+    send_for(1 if HEARS_AT_FIRST else 20)
     first = digitiser.sent
     send_for(3)
     last, digitiser.deaf = digitiser.sent, set()
