@@ -74,7 +74,7 @@ void RunShare::note_saved(const Plan& version, bool durable) {
 }
 
 void RunShare::run_nodes() {
-  if (!graph_ || !computed_ || !counters_.loaded()) return;
+  if (is_shut_down_ || !graph_ || !computed_ || !counters_.loaded()) return;
   if (!computed_->checkpoints.loaded() || !computed_->stretches.loaded()) return;
   if (!runner_) {
     runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, computed_->checkpoints,
@@ -118,6 +118,13 @@ void RunShare::forget_beyond(const std::vector<Round>& rounds) {
   if (runner_) spent_ = runner_->started();
   runner_.reset();
   computed_.reset();
+}
+
+void RunShare::shut_down() {
+  if (std::exchange(is_shut_down_, true) || !computed_) return;
+  if (runner_) runner_->write_fingerprints(computed_->fingerprints);
+  computed_->fingerprints.write_all();
+  runner_.reset();
 }
 
 bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {

@@ -269,6 +269,12 @@ void Runner::record_the_end() {
   recorder_.flush();
 }
 
+void Runner::write_fingerprints(FingerprintKeeper& keeper) const {
+  for (const auto& [began, cell] : cells_) {
+    for (const auto& [log, sender] : cell.senders) keeper.write(sender.heading(), sender.sent());
+  }
+}
+
 void Runner::go_on_auditing(const RunDirective& directive) {
   for (const auto& [node, round] : auditor_->reach()) {
     if (round < plan_.end_of(node) && supervisor_.round_of(node, started_) == plan_.end_of(node))

@@ -28,6 +28,7 @@ class Runner {
   Round rewind_point(NodeId node) const { return cut_taker_.rewind_point(node); }
   void pump();
   void report(RunReport& report);
+  void write_fingerprints(FingerprintKeeper& keeper) const;
   // The share of its scheduled rate that the run has missed since this was last asked, if it is behind.
   double shortfall();
 

@@ -89,7 +89,7 @@ void FingerprintSender::tend() {
 }
 
 FingerprintKeeper::FingerprintKeeper(const Plan& plan, StretchStore& store) : plan_(plan), store_(store) {
-  sessions_.on_close = [this](const Session& session) { write(session); };
+  sessions_.on_close = [this](const Session& session) { write(session.heading, session.kept); };
 }
 
 void FingerprintKeeper::adopt(ConnectionPtr connection, const Message& first) {
@@ -117,17 +117,21 @@ void FingerprintKeeper::follow_plan() {
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     const Session& session = entry++->second;
     if (!is_over(session.heading)) continue;
-    write(session);
+    write(session.heading, session.kept);
     sessions_.close(session);
   }
 }
 
 void FingerprintKeeper::forget() { forgotten_ = {plan_.fenced_at, plan_.generation}; }
 
-void FingerprintKeeper::write(const Session& session) {
-  if (std::pair(session.heading.era, session.heading.cell) <= forgotten_) return;
-  const NodeId node = session.heading.node;
-  for (const auto& [stretch, piece] : session.kept.pieces()) {
+void FingerprintKeeper::write_all() {
+  for (const auto& [id, session] : sessions_) write(session.heading, session.kept);
+}
+
+void FingerprintKeeper::write(const KeepFingerprints& heading, const RecentFingerprints& fingerprints) {
+  if (std::pair(heading.era, heading.cell) <= forgotten_) return;
+  const NodeId node = heading.node;
+  for (const auto& [stretch, piece] : fingerprints.pieces()) {
     if (store_.has(stretch, node) || partial_records({stretch, stretch + 1}).empty()) continue;
     const std::vector<std::byte> bytes = begin_record(piece.rounds(), piece.sums);
     store_.add({make_record(partial_record(stretch, checksum(bytes)), node, bytes)});

@@ -1,6 +1,7 @@
 // A node records a stretch only at its end, and what it has of the present one dies with its machine. So where an
 // output follows from a plugin, the fingerprints of its frames go to two more machines before the frames go to the log.
 // Those keep the last few stretches' in memory, and write them as partial records when the cell is over.
+// An agent that is asked to end does so too, with all that it has sent or been sent.
 // journal/bugs/1400-recomputation-replaces-saved-rounds.md has the reasons.
 #pragma once
 
@@ -55,6 +56,8 @@ class FingerprintSender {
 
   // Those are about to be logged.
   void send(Rounds rounds);
+  const KeepFingerprints& heading() const { return heading_; }
+  const RecentFingerprints& sent() const { return sent_; }
 
  private:
   std::vector<MachineId> choose_keepers() const;
@@ -82,6 +85,8 @@ class FingerprintKeeper {
   void follow_plan();
   // What the present cells have sent, or will, may be of another history's input.
   void forget();
+  void write(const KeepFingerprints& heading, const RecentFingerprints& fingerprints);
+  void write_all();
 
  private:
   struct Session {
@@ -91,7 +96,6 @@ class FingerprintKeeper {
   };
 
   bool is_over(const KeepFingerprints& heading) const;
-  void write(const Session& session);
 
   const Plan& plan_;
   StretchStore& store_;

@@ -63,6 +63,7 @@ std::string page_url(HostPort http, const Fd& socket, const Address& advertised)
 int serve(const Options& options) {
   constexpr std::size_t kLeastDescriptors = 256;
   constexpr std::size_t kLongestName = 255;
+  constexpr Duration kLongestShutdown = 5s;
   if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
   // Every machine's are in the cluster's record, which is one value in etcd.
   if (std::max({options.name.size(), options.rack.size(), options.advertise.size()}) > kLongestName)
@@ -78,7 +79,8 @@ int serve(const Options& options) {
   std::signal(SIGPIPE, SIG_IGN);
 
   EventLoop loop;
-  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
+  Task shut_down;  // The signals must be blocked before any thread starts.
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { shut_down(); });
   FileDisk disk(loop, options.dir, options.spare_bytes);
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
@@ -101,19 +103,19 @@ int serve(const Options& options) {
   spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
   const std::uint64_t core_set = options.no_pinning || options.coordinate_only ? 0 : name_of_cores();
   const auto holds_trims = [&] { return !options.hold_trims.empty() && access(options.hold_trims.c_str(), F_OK) == 0; };
-  const Agent agent(loop, network, disk, store, host,
-                    {.name = options.name,
-                     .address = address,
-                     .cores = options.coordinate_only ? 0 : usable_cores(),
-                     .pid = getpid(),
-                     .log_tuning = {.has_spare_memory = has_spare_memory},
-                     .page = page,
-                     .core_set = core_set,
-                     .bandwidth = options.bandwidth,
-                     .host = this_host(),
-                     .rack = options.rack,
-                     .processor = std::string(name_of(this_processor())),
-                     .holds_trims = holds_trims});
+  Agent agent(loop, network, disk, store, host,
+              {.name = options.name,
+               .address = address,
+               .cores = options.coordinate_only ? 0 : usable_cores(),
+               .pid = getpid(),
+               .log_tuning = {.has_spare_memory = has_spare_memory},
+               .page = page,
+               .core_set = core_set,
+               .bandwidth = options.bandwidth,
+               .host = this_host(),
+               .rack = options.rack,
+               .processor = std::string(name_of(this_processor())),
+               .holds_trims = holds_trims});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(),
@@ -122,6 +124,10 @@ int serve(const Options& options) {
   loop.after(3s, [&] {
     if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
   });
+  shut_down = [&] {
+    loop.after(kLongestShutdown, [&] { loop.stop(); });
+    agent.shut_down([&] { loop.stop(); });
+  };
   const Ticker giving_back(door_loop, kGiveBackPeriod, give_back_freed_memory);
   const Ticker reserving(door_loop, kReservePeriod, keep_memory_in_reserve);
   const LoopThread door("listener", door_loop);

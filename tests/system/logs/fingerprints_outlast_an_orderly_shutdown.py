@@ -5,9 +5,8 @@ A stage's bytes depend on its machine. Within its first stretch all seven agents
 output come back with empty disks. In the case `sound` the stage is sound, and they stay off.
 
 Right: the run fails, and no read gives other bytes; a sound stage's rounds come back. Seen: every saved round has other
-bytes; a sound stage's wait. With --control the run is stopped first. A failover on a busy host hides it too."""
+bytes; a sound stage's wait. With --control the run is stopped first."""
 # Bug: 2083
-# Open: by timing
 # Cases: sound
 import shutil
 import signal
