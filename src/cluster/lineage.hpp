@@ -13,8 +13,9 @@ namespace tidelock {
 struct Rival {
   Versions seen;  // A guest that was submitted under one of these may have read that input.
   bool is_being_compared = true;
-  Round parted_at = 0;  // Before this round, every feed is the same in both.
-  TL_FIELDS(seen, is_being_compared, parted_at)
+  Round parted_at = 0;                      // Before this round, every feed is the same in both.
+  std::vector<Round> feeds_parted_at = {};  // The same for each feed, unless it was stored without this.
+  TL_FIELDS(seen, is_being_compared, parted_at, feeds_parted_at)
   bool operator==(const Rival&) const = default;
 };
 

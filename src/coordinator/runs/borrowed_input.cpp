@@ -17,11 +17,26 @@ Round input_end(const Plan& borrower) {
   return std::min(end, borrower.most_rounds);
 }
 
+// Before this round, both versions have the same in all the feeds that the borrower reads.
+Round parting_for(const Plan& borrower, const Plan& lender, const Rival& rival) {
+  std::optional<Round> first;
+  for (const LogLayout& log : borrower.logs) {
+    const std::optional<LogId> feed = log.is_feed && log.borrowed ? lender.find_same_log(log) : std::nullopt;
+    if (!feed) continue;
+    if (*feed >= rival.feeds_parted_at.size()) return rival.parted_at;
+    first = std::min(first.value_or(kForever), rival.feeds_parted_at[*feed]);
+  }
+  return first.value_or(rival.parted_at);  // One that has not started has no logs yet.
+}
+
 }  // namespace
 
 Rival& note_rival(Plan& lender, RunId fork, const Plan& version) {
   Rival& rival = lender.as_host.rivals.try_emplace(fork, Rival{.parted_at = kForever}).first->second;
   const std::vector<Round> ends = common_epochs_end(version, lender);
+  rival.feeds_parted_at.resize(ends.size(), rival.parted_at);
+  for (LogId feed = 0; feed < ends.size(); ++feed)
+    rival.feeds_parted_at[feed] = std::min(rival.feeds_parted_at[feed], ends[feed]);
   rival.parted_at = std::min(rival.parted_at, ends.empty() ? 0 : std::ranges::min(ends));
   rival.seen.add(version.seen);
   return rival;
@@ -29,7 +44,9 @@ Rival& note_rival(Plan& lender, RunId fork, const Plan& version) {
 
 // The lender may have changed its own history between two forks, so the earliest parting holds for all.
 bool has_rival(const Plan& borrower, const Plan& lender, bool is_being_compared) {
-  const auto parts_earlier = [&](const auto& fork) { return fork.second.parted_at < input_end(borrower); };
+  const auto parts_earlier = [&](const auto& fork) {
+    return parting_for(borrower, lender, fork.second) < input_end(borrower);
+  };
   if (std::ranges::none_of(lender.as_host.rivals, parts_earlier)) return false;
   return std::ranges::any_of(lender.as_host.rivals, [&](const auto& fork) {
     return fork.second.is_being_compared == is_being_compared && fork.second.seen.includes(borrower.lender_stamp);

@@ -6,7 +6,6 @@ first forks at round 1,000, so both versions have all that the guest has read.
 
 Right: audit and export exit 0. Seen: both are refused. With --control the recording has no second feed."""
 # Bug: 2016
-# Open: always
 import shutil
 import sys
 
