@@ -10,8 +10,18 @@
 
 At first it also did so while returning disks were being taken in, and failed a guest whose host was about to get those rounds back.
 
-**Cost.** None. If every machine that has such evidence is away at the seal, the guest still misses it.
+That judged only once, at the seal. If all of the guest's machines were away then, its tail was sealed when they returned, with the old rounds in it, and the same followed.
+So the guest now notes, at each forced seal, which epochs of its outputs are over. It fails whenever one of those has a segment beyond what the host's end allows, for as long as that end is still a guess. It is not judged so while a fork of the host is being compared.
 
-**Test.** `tests/system/recovery/restarted_guest_notices_a_short_seal.py`.
+**Not chosen.**
+
+| option | why not |
+|---|---|
+| Fail every guest that cannot show how far it has read. | The host's rounds mostly come back with the same machines, and the guest must then go on ([1486](1486-returning-disks-fail-a-guest.md)). |
+| Go by any copy on a disk that returns. | A guest that has abandoned its tail has made those rounds again from the new input, as any run does after a forced seal. It is sound, its old output is kept as a fork, and an old disk would fail it days later. |
+
+**Cost.** A few numbers in a guest's plan for each forced seal, and from then on a pass over its graph at each of the coordinator's steps.
+
+**Tests.** In `tests/system/recovery`, `restarted_guest_notices_a_short_seal.py` and `absent_guest_notices_a_short_seal.py`.
 
 **Found by** a tester of the operator's tools.

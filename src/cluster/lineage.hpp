@@ -35,11 +35,20 @@ struct InputCut {
   bool operator==(const InputCut&) const = default;
 };
 
+// An operator has ended some of the host's feeds, and machines that are away may have output from beyond those ends.
+struct ForcedEnds {
+  std::map<LogId, Epoch> epochs;           // By shared feed: the host's epoch that was ended.
+  std::map<LogId, std::uint32_t> outputs;  // Epochs that are numbered below this took no round after that.
+  TL_FIELDS(epochs, outputs)
+  bool operator==(const ForcedEnds&) const = default;
+};
+
 struct GuestLineage {
   std::optional<std::map<LogId, Epoch>> last_ends;  // By shared feed: the last of the host's epochs to end like that.
   std::vector<InputCut> cuts;
   std::map<LogId, std::set<Epoch>> foreign_tails;  // By output: those of other histories that it has taken in.
-  TL_FIELDS(last_ends, cuts, foreign_tails)
+  std::vector<ForcedEnds> forced;
+  TL_FIELDS(last_ends, cuts, foreign_tails, forced)
   bool operator==(const GuestLineage&) const = default;
 };
 

@@ -36,6 +36,38 @@ void note_cut(Plan& plan, const Graph& graph, std::vector<Round> ends, Position 
   cuts.erase(cuts.begin());
 }
 
+void note_forced_end(Plan& plan, const Graph& graph, LogId feed, Epoch epoch) {
+  std::map<LogId, std::uint32_t> outputs;
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    const bool is_over =
+        tail.state == TailState::open ? !plan.is_present(tail.ensemble.head()) : tail.is_being_sealed();
+    outputs[log] = number_of(tail.epoch) + (is_over ? 1 : 0);
+  }
+  std::vector<ForcedEnds>& forced = plan.as_guest.forced;
+  if (forced.empty() || forced.back().outputs != outputs) forced.push_back({{}, std::move(outputs)});
+  forced.back().epochs.try_emplace(feed, epoch);
+}
+
+// It goes by the host's ends as they are now, since a disk may have brought those rounds back.
+bool has_output_beyond(const Plan& plan, const Graph& graph, const Plan& host, const ForcedEnds& forced) {
+  std::vector<Round> ends(graph.feeds.size(), kForever);
+  for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
+    const std::map<Epoch, EpochEnd>& all = host.logs[theirs].epoch_ends;
+    const auto end = forced.epochs.contains(log) ? all.find(forced.epochs.at(log)) : all.end();
+    if (end != all.end() && !end->second.guessed_from.empty())
+      ends[log] = std::max(end->second.round, plan.options.guest->from);
+  });
+  const std::vector<Round> by_node = rounds_from_input(graph, ends);
+  for (LogId log = graph.feeds.size(); log < plan.logs.size() && forced.outputs.contains(log); ++log) {
+    const auto is_beyond = [&](const Segment& segment) {
+      return number_of(segment.epoch) < forced.outputs.at(log) && segment.rounds.end > by_node[graph.log(log).node];
+    };
+    if (std::ranges::any_of(plan.logs[log].sealed, is_beyond)) return true;
+  }
+  return false;
+}
+
 // Says whether an operator has ended a feed short of what the guest has read.
 bool follow_ends(Plan& plan, const Graph& graph, const Plan& host, const auto& read_of, Position now) {
   std::map<LogId, Epoch> last_ends;
@@ -50,8 +82,9 @@ bool follow_ends(Plan& plan, const Graph& graph, const Plan& host, const auto& r
       last_ends[log] = end->first;
       if (!noted) continue;
       ends[log] = std::min(ends[log], end->second.round);
-      is_cut_short |=
-          !end->second.guessed_from.empty() && read_of(log) > std::max(end->second.round, plan.logs[log].trimmed);
+      if (end->second.guessed_from.empty()) continue;
+      note_forced_end(plan, graph, log, end->first);
+      is_cut_short |= read_of(log) > std::max(end->second.round, plan.logs[log].trimmed);
     }
   });
   plan.as_guest.last_ends = std::move(last_ends);
@@ -133,6 +166,11 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
   };
   bool is_astray =
       follow_ends(plan, graph, host, read_of, ties.next) || host.unexplained_switch() > plan.lender_stamp.sequence;
+  for (const ForcedEnds& forced : plan.as_guest.forced) {
+    // Those rounds may be in a fork that turns out to have the same bytes.
+    if (reports.all_plans_taken_in() && !has_rival(plan, host, true))
+      is_astray |= has_output_beyond(plan, graph, host, forced);
+  }
   follow_schedule(plan, host);
   for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
     follow_trimming(plan.logs[log], host.logs[theirs], span);
