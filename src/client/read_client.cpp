@@ -9,7 +9,8 @@ namespace tidelock {
 namespace {
 constexpr Duration kWatchPeriod = 50ms;
 constexpr Duration kCoordinatorPatience = 2s;
-constexpr int kMostFailedProbes = 200;  // Ten seconds, which is longer than a failover.
+constexpr int kMostFailedProbes = 200;     // Ten seconds, which is longer than a failover.
+constexpr int kMostStandingStatuses = 30;  // They come once a second.
 }  // namespace
 
 ReadClient::ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow)
@@ -90,8 +91,23 @@ void ReadClient::ask_coordinator() {
     if (answer.status.logs[log_].epoch != view_.plan().logs[log_].tail.epoch) return;
     committed_ = answer.status.logs[log_].committed;
     reader_.note_committed(committed_);
+    watch_catching_up(answer.status);
     go_on();
   });
+}
+
+// What an abandoned tail had saved is in no segment, so it is never called lost, though its input may be.
+void ReadClient::watch_catching_up(const Status& status) {
+  const LogLayout& log = view_.plan().logs[log_];
+  const Rounds owed{std::max(log.tail.first, prober_.committed()), std::min(committed_, log.least_sure_end())};
+  const auto moves = [](const NodeStatus& node) { return node.report.pid != 0 && node.report.rate > 0; };
+  if (follow_ || !owed.contains(rounds_.first) || std::ranges::any_of(status.nodes, moves))
+    return void(standing_statuses_ = 0);
+  if (++standing_statuses_ < kMostStandingStatuses) return;
+  throw Failure(
+      fmt::format("{} may have more from round {} on, once that is computed again, but the graph stands still; see "
+                  "`tidelock status`",
+                  log.title(), rounds_.first));
 }
 
 // The coordinator may be on the very machine that this client is cut off from. What it leaves in etcd is a second old.

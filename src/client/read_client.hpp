@@ -26,6 +26,7 @@ class ReadClient {
   void read_progress_note();
   void learn_end();
   void give_up_in_time();
+  void watch_catching_up(const Status& status);
   void go_on();
   void hand_over();
 
@@ -40,6 +41,7 @@ class ReadClient {
   LogReader prober_;
   bool probing_ = false;
   int failed_probes_ = 0;
+  int standing_statuses_ = 0;  // In a row, in which no node has moved while it waits for the output to catch up.
   std::unique_ptr<ControlCall> call_;
   Round committed_ = 0;                // As the coordinator said.
   std::optional<Generation> done_in_;  // Likewise.
