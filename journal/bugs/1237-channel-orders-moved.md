@@ -10,4 +10,6 @@
 
 **What failed.** One table at the finer of the two resolutions was considered. It would have widened a coarser graph's own masks, by the rule of [1238](1238-wider-channels-forgot-masks.md).
 
+**Cost.** In a replay with other channels, each filter bank keeps two tables of gains: the graph's, and the orders' at the run's resolution, which is 16 bytes a channel in its checkpoints. It lays one over the other after each correction.
+
 **Test.** `radio/tests/system/correlator/times_and_frequencies_test.py`, and `radio/tests/unit/second_correlation_test.cpp`.

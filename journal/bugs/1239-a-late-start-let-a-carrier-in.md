@@ -8,4 +8,6 @@
 
 **Fix.** `Schedule::at` gives the scan of the round's integration, wherever the stage started.
 
+**Cost.** A filter bank that starts inside an integration now transforms those rounds, where it only flagged them. So the first rounds of a late start have other bytes than earlier stages gave.
+
 **Test.** `radio/tests/system/correlator/times_and_frequencies_test.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** `rounds_of_products` turns a span into rounds for `recorrelate` and for guests, and covers every beam. With a beam, no integration need begin in the span.
 
+**Cost.** With a beam, the stages begin up to an integration earlier, and every output is computed and saved for those rounds too.
+
 **Test.** `radio/tests/system/correlator/times_and_frequencies_test.py`.

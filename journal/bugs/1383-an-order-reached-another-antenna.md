@@ -8,4 +8,6 @@
 
 **Fix.** `operate` uses the number that each filter bank goes by.
 
+**Cost.** None in time or format. Orders that were logged with the wrong number keep it, so a replay of such a run corrects the same wrong antenna.
+
 **Test.** `radio/tests/unit/second_correlation_test.cpp`.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a value is 0, which no measured power is. `--fill-flagged` gives the mean, for a search that zeros would upset.
 
+**Cost.** The default has changed: a search that took the filled file must now be given `--fill-flagged`, or mask the zeros.
+
 **Test.** `radio/tests/system/correlator/nothing_is_left_out_test.py`.

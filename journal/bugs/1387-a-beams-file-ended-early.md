@@ -8,4 +8,6 @@
 
 **Fix.** It writes what there is, and then fails, saying where the file ends.
 
+**Cost.** A script that gave a generous `--to`, to mean all that there is, now gets exit code 1. It should leave `--to` out.
+
 **Test.** `radio/tests/system/correlator/nothing_is_left_out_test.py`.

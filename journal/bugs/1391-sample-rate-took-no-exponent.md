@@ -6,6 +6,8 @@
 
 **Fix.** It is read as a real number, which must be whole.
 
+**Cost.** None: a rate that was written in digits means what it did.
+
 **Test.** `radio/tests/system/correlator/plain_options_test.py`.
 
 **Found by** the review that listed the known bugs at 5a247431.

@@ -8,6 +8,8 @@
 
 **Fix.** A failed run's end is no scan's end. And when a reader fails, as it does for a follower of such a run, `ms` now closes that set, with its history, and finishes the other sub-bands before it exits 1.
 
+**Cost.** If the run is never resumed, its last set keeps `.partial` in its name. A failure of one sub-band's reader ends `ms` only once the others are written.
+
 **Test.** `radio/tests/system/correlator/failed_runs_scan_stays_partial.py`
 
 **Found by** a tester of the clients and connectors.

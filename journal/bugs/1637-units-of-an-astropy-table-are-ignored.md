@@ -8,6 +8,8 @@
 
 **Fix.** That of 1548, which holds every comment against how the table was read. Such a file is refused, and the message quotes the line.
 
+**Cost.** Such a table is not converted: the user must save it in degrees and metres. As in [1693](1693-sound-tables-are-refused.md), a harmless comment that names a unit can be refused too.
+
 **Test.** `radio/tests/system/correlator/units_of_an_astropy_table_are_not_ignored.py`
 
 **Found by** a tester of the clients and connectors.

@@ -8,6 +8,8 @@
 
 **Fix.** They do so for a run that is done, too. Its plan has how far each node got, so a sound run is still repeated to its end.
 
+**Cost.** An audit or an export of such a run does not step a stage through the rounds after its last known one, unless an output needs them. So it says `identical`, and nothing of the crash.
+
 **Test.** `tests/system/archives/run_that_ends_before_its_crash_counts_is_audited.py`.
 
 **Found by** a tester of the archives' fixes.

@@ -6,6 +6,8 @@
 
 **Fix.** Now it may. To write `_` in its place would have put a name that no catalogue has into the SIGPROC file.
 
+**Cost.** Earlier releases refuse a graph that has a `+` in a name. A script that puts such a name into a URL's query or a regular expression has to escape it.
+
 **Test.** `radio/tests/system/correlator/beam_keeps_a_pulsars_name.py`.
 
 **Found by** a tester of the correlator.
