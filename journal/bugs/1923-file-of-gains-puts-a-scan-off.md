@@ -9,7 +9,11 @@
 **What is fixed.** While the antennas sample in real time, `operate` keeps a file's lines only a little ahead of them, and a scan overtakes the rest (`ControllerLiveTest.AScanOvertakesAFileOfGains`). Another operator's scan began 1.4 to 1.5 s after it was typed. The file is confirmed that much later, once its last line is logged.
 On a starved host the same trial gave 2.5 to 11 s.
 
+**A side effect, now fixed.** While the lines wait, the attendant and other orders may take rounds that they need. So `gains FILE from=R` could miss R, where 5a247431 had met it. A file for a round that is still to come now waits only while it has a minute to spare (`ControllerLiveTest.AFileOfGainsKeepsItsRoundThoughTheOperatorIsHeldUp`).
+The cost is that a file with less to spare is logged at once, and so puts a later scan off as before.
+
 **What remains.** If the antennas stand or catch up, the file is logged at once, as the test has it. To pace it then would make `operate` wait for ever on a run that is fed only after it returns. An order that is confirmed is logged, and no later one can come before it, so only a control frame that holds a whole file could cure that.
+A frame has 64 bytes, and the test's file 64 KiB of gains and phases. To join equal lines would pass the test, whose lines are all alike, and help no real bandpass. To pack four channels into a frame, as floats, would still leave 2 s there, and 26 s in the large array.
 
 **Test.** `radio/tests/system/attendant/scan_is_not_put_off_by_a_file_of_gains.py`
 

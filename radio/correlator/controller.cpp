@@ -118,12 +118,17 @@ std::optional<Round> Controller::by_the_clock(Duration unix_time) const {
 }
 
 // No order can come before one that is logged. So gains by channel, of which there may be millions, keep just ahead of
-// antennas that are sampling. They go in bursts, between which another operator can get in.
+// antennas that are sampling. They go in bursts, between which another operator can get in. To wait may cost them
+// rounds, so those for a round that is still to come wait only if they have plenty to spare.
 bool Controller::must_wait(const Unconfirmed& order) const {
   if (!order.is_one_of_many) return false;
   constexpr double kBurstS = 0.5;
   constexpr double kMarginS = 0.25;  // Before the attendant.
+  constexpr double kPlentyS = 60;
   const double round_s = correlator_.round_seconds();
+  const Round from = std::bit_cast<Correction>(order.frame).from;
+  const Round with_plenty = control_->end() + unconfirmed_.size() + static_cast<Round>(kPlentyS / round_s);
+  if (from >= control_->end() && from < with_plenty) return false;
   const double least_s = static_cast<double>(array_rounds_.back().second) * round_s + correlator_.lead_s + kMarginS;
   const auto end = static_cast<Round>(std::llround(std::ceil(least_s / kBurstS) * kBurstS / round_s));
   return control_->end() >= end && sampling() != Sampling::otherwise;

@@ -248,6 +248,22 @@ TEST_F(ControllerLiveTest, AScanOvertakesAFileOfGains) {
   EXPECT_THAT(said_, ElementsAre(HasSubstr("the scan is x from round 2800"), "file holds from round 5000"));
 }
 
+TEST_F(ControllerLiveTest, AFileOfGainsKeepsItsRoundThoughTheOperatorIsHeldUp) {
+  give("gains file from=5500");
+  pass(2s, 100);
+  fill("control", 4000, 0);  // The attendant goes on meanwhile.
+  pass(6s, 100);
+  EXPECT_THAT(said_, ElementsAre("file holds from round 5500"));
+}
+
+TEST_F(ControllerLiveTest, AScanOvertakesGainsForMuchLater) {
+  give("gains file from=90000");
+  pass(2s, 100);
+  give("scan now x 0 0");
+  pass(4s, 100);
+  EXPECT_THAT(said_, ElementsAre(HasSubstr("the scan is x from round 2800"), "file holds from round 90000"));
+}
+
 TEST_F(ControllerLiveTest, AFileOfGainsDoesNotWaitForAntennasThatStand) {
   give("gains file");
   pass(2s, 0);
