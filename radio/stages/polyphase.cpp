@@ -49,33 +49,43 @@ double clipped_share(std::span<const Sample> samples) {
 }
 
 // Samples of 4 bits are logged in steps of 6, from -45 to 45 or from -48 to 42. Of noise that has those outermost
-// values up to once in 11, 0.6 to 0.8 lay beyond their step. Any other samples give 0, and nearly always at a glance.
+// values up to once in 11, 0.6 to 0.8 lay beyond their step, and more of louder noise. Some digitisers never use -48,
+// and saturate at -42. Any other samples give 0, and nearly always at a glance.
 double clipped_share_of_4_bits(std::span<const Sample> samples) {
   constexpr double kBeyond = 0.73;
+  constexpr double kLoud = 0.08;  // From this share on, the part that lay beyond grows as fast as it does.
   constexpr std::size_t kBlock = 128;
   const auto first = std::ranges::find_if(samples, [](Sample each) { return each != kFlagged; });
   if (first == samples.end() || first->re % 3 != 0 || (first->re - first->im) % 6 != 0) return 0;
   const std::int16_t lowest = first->re % 2 == 0 ? -48 : -45;
-  std::size_t outermost = 0;
+  std::size_t at_top = 0;
+  std::size_t at_bottom = 0;
+  std::size_t next_to_bottom = 0;
   std::size_t flagged = 0;
   for (std::size_t at = 0; at < samples.size(); at += kBlock) {
     const auto block = samples.subspan(at, std::min(kBlock, samples.size() - at));
-    std::uint16_t ends = 0, flags = 0, codes = 0;
+    std::uint16_t tops = 0, bottoms = 0, nexts = 0, flags = 0, codes = 0;
     // Only the real parts, since a lower sideband has had the others negated.
     for (const Sample& sample : block) {
       const auto both = std::bit_cast<std::uint16_t>(sample);
       const std::uint16_t height = (both - lowest) & 0xFF;
       const std::uint16_t code = static_cast<std::uint16_t>(height * 43) >> 8;  // A sixth.
       codes += (height <= 90) & (static_cast<std::uint16_t>(6 * code) == height);
-      ends += (height == 0) | (height == 90);
+      tops += height == 90;
+      bottoms += height == 0;
+      nexts += height == 6;
       flags += both == std::bit_cast<std::uint16_t>(kFlagged);
     }
     if (codes + flags != std::ssize(block)) return 0;
-    outermost += ends;
+    at_top += tops;
+    at_bottom += bottoms;
+    next_to_bottom += nexts;
     flagged += flags;
   }
+  const std::size_t outermost = at_top + (lowest == -48 && at_bottom == 0 ? next_to_bottom : at_bottom);
   const double share = static_cast<double>(outermost) / static_cast<double>(samples.size() - flagged);
-  return share <= 0.25 ? kBeyond * share : 0;  // More is a pattern, which no decoder would have passed.
+  if (share > 0.25) return 0;  // That is a pattern: no decoder would have passed such noise.
+  return (kBeyond + std::max(0.0, share - kLoud)) * share;
 }
 
 }  // namespace

@@ -2,9 +2,10 @@
 """docs/correlator.md: clipping of 4 bits is flagged, or else "the flux is made up".
 
 Two digitisers saturate at -7 and +7, and never use code 0. Their level is raised until 1 value in 11 is at those
-limits. The source's flux must rise with the square of the level, or be flagged. With --control they use code 0."""
+limits, or in `loud` 1 in 7. The source's flux must rise with the square of the level, or be flagged. With --control
+they use code 0."""
 # Bug: 2065
-# Open: always
+# Cases: loud
 import struct
 import sys
 
@@ -12,7 +13,7 @@ import numpy as np
 
 from support.lab import EPOCH, SECONDS, Lab, design, integrations, need, ok, until
 
-ROUNDS, LENGTH, SAMPLES, CHANNELS, RAISED = 800, 128, 1024, 64, 1.9
+ROUNDS, LENGTH, SAMPLES, CHANNELS, RAISED = 800, 128, 1024, 64, 2.2 if "loud" in sys.argv else 1.9
 random = np.random.default_rng(1)
 source = random.normal(size=(LENGTH, SAMPLES, 2)) * 0.9
 level = np.where(np.arange(ROUNDS) < 2.5 * LENGTH, 1, RAISED)[:, None, None]
