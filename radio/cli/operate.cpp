@@ -63,13 +63,15 @@ class Console {
     if (is_recording_ && words[0] != "missing" && words[0] != "back")
       throw BadInput("a recording takes only `missing` and `back`; give other orders to its guests, with --run");
     radio::Order order = radio::Order::parse(words, correlator_, read_file);
-    if (is_live_) order.given_at = given_at;  // The clock says nothing of where a recording has got to.
+    // The clock says nothing of where a recording has got to.
+    if (is_live_ || controller_.has_kept_to_clock()) order.given_at = given_at;
     return order;
   }
 
   // An order waits for a status that was asked for after it was typed, or it could be answered from older counts.
   void take(radio::Progress progress) {
     controller_.observe(std::move(progress));
+    controller_.compare_with_clock(loop_.unix_time());
     for (const radio::Order& order : std::exchange(from_file_, {})) controller_.obey(order);
     obey_typed();
     read_standard_input(loop_.unix_time());

@@ -103,13 +103,22 @@ Controller::Sampling Controller::sampling() const {
   return logged_s < 0.5 * watched_s ? Sampling::otherwise : Sampling::in_real_time;
 }
 
+// Logs that keep their pace far from a clock that they once kept to show that it has been set.
+void Controller::compare_with_clock(Duration unix_time) {
+  if (sampling() != Sampling::in_real_time) return;
+  const double logged_s = static_cast<double>(array_rounds_.back().second) * correlator_.round_seconds();
+  const double apart_s = to_seconds(unix_time) - static_cast<double>(correlator_.observation.start) - logged_s;
+  has_kept_to_clock_ = std::abs(apart_s) <= to_seconds(has_kept_to_clock_ ? 1min : kWatch);
+}
+
 // The round that was being sampled then, if the logs are behind that; or else 0. Logs that keep their pace all the
-// same show that the clock is wrong, and those that are very far behind are a recording's.
+// same show that the clock is wrong, and those that are very far behind, and were never seen near it, are a
+// recording's.
 std::optional<Round> Controller::by_the_clock(Duration unix_time) const {
   constexpr double kLongestOutageS = 600;
   const double seconds = to_seconds(unix_time) - static_cast<double>(correlator_.observation.start);
   const double behind_s = seconds - static_cast<double>(array_rounds_.back().second) * correlator_.round_seconds();
-  if (behind_s <= 0 || behind_s > kLongestOutageS) return 0;
+  if (behind_s <= 0 || (behind_s > kLongestOutageS && !has_kept_to_clock_)) return 0;
   if (behind_s > to_seconds(kWatch)) {
     if (sampling() == Sampling::not_yet_known) return {};
     if (sampling() == Sampling::in_real_time) return 0;

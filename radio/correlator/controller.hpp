@@ -18,7 +18,10 @@ class Controller {
 
   void obey(const Order& order);  // Throws BadInput.
   void observe(Progress progress);
-  void advance();  // Call it after either of those, and when a writer has news.
+  void compare_with_clock(Duration unix_time);  // What it has just observed.
+  // Whether the logs have been seen to keep up with that clock. The run is live then, however far they fall behind.
+  bool has_kept_to_clock() const { return has_kept_to_clock_; }
+  void advance();  // Call it after obey() or observe(), and when a writer has news.
   bool has_unlogged_orders() const { return !unconfirmed_.empty(); }
   bool idle() const { return unconfirmed_.empty() && missing_.empty(); }
 
@@ -58,6 +61,7 @@ class Controller {
   std::deque<std::pair<Time, Round>> array_rounds_;  // Of the median antenna, over the last second or so.
   std::unique_ptr<FeedWriter> control_;              // While there are orders to send.
   unsigned refusals_ = 0;                            // In a row, since the attendant got there first.
+  bool has_kept_to_clock_ = false;
   Round first_carrier_ = 0;
   std::deque<Unconfirmed> unconfirmed_;
   std::map<std::string, StandIn> missing_;

@@ -240,6 +240,25 @@ TEST_F(ControllerLiveTest, NowGoesByTheLogsIfTheClockIsWrongOrTheyAreARecordings
   EXPECT_THAT(said_, ElementsAre(HasSubstr("round 2100"), HasSubstr("round 3000")));
 }
 
+TEST_F(ControllerLiveTest, NowGoesByAClockThatTheLogsOnceKeptToHoweverLongTheyStand) {
+  pass(2s, 100);
+  controller_.compare_with_clock(2s);
+  pass(700s, 0);
+  controller_.compare_with_clock(702s);
+  give("cancel now", 702s);
+  pass(100s, 0);
+  EXPECT_THAT(said_, ElementsAre("the schedule is cancelled from round 702000"));
+}
+
+TEST_F(ControllerLiveTest, LogsKeepToAClockOnlyAtItsPaceAndNearIt) {
+  for (const auto& [rounds, clock, kept] : std::vector<std::tuple<Round, Duration, bool>>{
+           {0, 0s, false}, {500, 10s, false}, {100, 20s, false}, {100, 14s, true}, {100, 3600s, false}}) {
+    pass(2s, rounds);
+    controller_.compare_with_clock(clock);
+    EXPECT_EQ(controller_.has_kept_to_clock(), kept) << clock / 1s;
+  }
+}
+
 TEST_F(ControllerLiveTest, AScanOvertakesAFileOfGains) {
   give("gains file");
   pass(2s, 100);
