@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "cli/common/guest_flags.hpp"
+#include "cli/common/leap_seconds.hpp"
+#include "radio/correlator/astrometry.hpp"
 #include "radio/correlator/beams.hpp"
 
 namespace tidelock::cli {
@@ -33,6 +35,7 @@ Round first_result(const Graph& graph, Rounds sampled) {
 }
 
 const Instrument kCorrelator(check_host, output_rounds, first_result);
+const LeapSeconds kLeapSeconds(radio::elapsed_seconds);
 
 }  // namespace
 }  // namespace tidelock::cli

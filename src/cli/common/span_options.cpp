@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cli/common/leap_seconds.hpp"
 #include "core/utc.hpp"
 
 namespace tidelock::cli {
@@ -13,6 +14,7 @@ namespace {
 struct Timeline {
   Duration origin{};  // Of round 0, since 1970.
   double rate = 0;
+  bool is_sampled = true;  // A digitiser counts every second that passes, and a schedule goes by the wall clock.
 };
 
 // Unless the graph says when its input was sampled, a round's time is when it was due.
@@ -20,7 +22,7 @@ Timeline timeline_of(const Plan& plan, const Graph& graph) {
   if (const auto start = start_time_of(graph)) return {from_seconds(static_cast<double>(*start)) / 1s * 1s, graph.rate};
   if (const auto& guest = plan.options.guest; guest && guest->start) return {*guest->start * 1s, guest->rate};
   if (plan.options.clock.rate > 0 && plan.origin_unix_ns != 0 && plan.has_had_one_schedule())
-    return {Duration(plan.origin_unix_ns), plan.options.clock.rate};
+    return {Duration(plan.origin_unix_ns), plan.options.clock.rate, false};
   throw BadInput(fmt::format(
       "run {} has not kept to one schedule, and its graph has no `start`; give rounds instead of times", plan.name));
 }
@@ -37,7 +39,9 @@ Round parse_round(const std::string& text, const Plan& plan, const Graph& graph,
   const Timeline timeline = timeline_of(plan, graph);
   if (*time < timeline.origin) throw BadInput(fmt::format("{} is before run {} began", text, plan.name));
   constexpr double kRoundingError = 1e-4;
-  const double rounds = std::min(to_seconds(*time - timeline.origin) * timeline.rate, 1e18);
+  const double utc_s = to_seconds(*time - timeline.origin);
+  const double elapsed_s = timeline.is_sampled ? LeapSeconds::elapsed()(timeline.origin / 1s, utc_s) : utc_s;
+  const double rounds = std::min(elapsed_s * timeline.rate, 1e18);
   return static_cast<Round>(round_up ? std::ceil(rounds - kRoundingError) : rounds + kRoundingError);
 }
 
