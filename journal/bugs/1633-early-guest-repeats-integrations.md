@@ -10,7 +10,7 @@
 
 **What was rejected.** Writing `begins` into the guest's graph, as `recorrelate` does. That changes the graph's checksum, so `ms GRAPH` would refuse the output, and the user's file would not resume the run.
 
-**Cost.** All of a guest's outputs begin together. So the beam of one that begins within 0.17 s of round 0 may begin up to that much after its `--from`. `recorrelate --beam` gives those samples.
+**Cost.** All of a guest's outputs begin together. So the beam of one that begins within 0.17 s of round 0 may begin up to that much after its `--from`. That became [2066](2066-early-guests-beam-lacks-its-start.md), whose fix has replaced this one.
 
 **Test.** `radio/tests/system/correlator/guest_near_round_0_has_the_nights_results.py`, and `radio/tests/system/correlator/guests_share_no_integration_near_round_0.py`
 

@@ -1,6 +1,6 @@
 # 2066: The beam of a guest that begins near round 0 lacks the start of its span
 
-**Open.** A guest is given `--from` 0.05 s after round 0, in UTC. Its beam begins 0.12 s later than that, with exit code 0, and `beam --from` that time is refused.
+**How it showed.** A guest is given `--from` 0.05 s after round 0, in UTC. Its beam begins 0.12 s later than that, with exit code 0, and `beam --from` that time is refused.
 
 **Promise.** A guest that is given a span in UTC has all of it in each beam (bug 1243).
 
@@ -10,7 +10,12 @@
 
 **Why nothing was undone.** Under a steady carrier, 3 of the rounds that `beam` leaves out differed from the night's. Without the fix of 1638 they would pass for a burst, which is worse.
 
-**What a fix needs.** The labeller must know the span while the other stages run from round 0. That takes a new field in a guest's record and in archives. Until then, the night's own beam or `recorrelate --beam` gives those samples.
+**Fix.** Such a guest runs its stages from round 0, and saves from its beam's first round. `submit` adds a table `[guest]` to its graph, with the span's first round. That raises the labeller's `begins`, so earlier integrations are labelled idle. It replaces the putting off of outputs in 1633.
+That entry had rejected a change of the graph, for two reasons. But this table is no part of `graph_checksum`, so `ms` takes the user's file. And `submit` takes it over from the run that it resumes.
+
+**What was rejected.** A new field in the records of guests, re-runs and archives, and in what a node is started with. The graph reaches all of those already.
+
+**Cost.** A new table in the graph file, so earlier releases cannot open such a guest's archive. An audit of that with `--graph` and the user's own file finds the labels of the earlier integrations changed. No other run is touched.
 
 **Test.** `radio/tests/system/correlator/early_guests_beam_has_all_its_span.py`
 

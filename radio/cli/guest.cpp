@@ -30,8 +30,9 @@ Rounds output_rounds(const Graph& graph, Rounds sampled) {
   return radio::rounds_of_products(graph, sampled);
 }
 
-Round first_result(const Graph& graph, Rounds sampled) {
-  return graph.outputs.empty() || !radio::Correlator::is_in(graph) ? 0 : radio::first_round_of_products(graph, sampled);
+std::optional<Round> first_result(const Graph& graph, Rounds sampled, Round begins) {
+  if (graph.outputs.empty() || !radio::Correlator::is_in(graph)) return std::nullopt;
+  return radio::first_round_of_products(graph, sampled, begins);
 }
 
 const Instrument kCorrelator(check_host, output_rounds, first_result);

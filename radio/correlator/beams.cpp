@@ -87,15 +87,15 @@ Rounds rounds_of_products(const Graph& graph, Rounds sampled) {
   return rounds;
 }
 
-Round first_round_of_products(const Graph& graph, Rounds sampled) {
-  if (sampled.first == 0) return 0;
+std::optional<Round> first_round_of_products(const Graph& graph, Rounds sampled, Round begins) {
   const auto correlator = Correlator::in(graph);
-  const Round next = divide_up(sampled.first, correlator.integration_rounds);
-  Round first = correlator.first_slice(next);
-  for (const BeamOutput& beam : beams_in(graph))
-    first = std::min(first, beam.output_rounds(sampled, correlator.transform.cell_rounds()).first);
-  const bool has_integrations = next * correlator.integration_rounds < sampled.end;
-  return has_integrations ? std::max(first, correlator.first_slice(next - 1) + 1) : first;
+  const std::vector<BeamOutput> beams = beams_in(graph);
+  const Round cell = correlator.transform.cell_rounds();
+  const bool is_too_late = !beams.empty() && first_settled_round(correlator, begins) > sampled.first;
+  if (sampled.first == 0 || (begins > 0 && !is_too_late)) return std::nullopt;
+  Round first = correlator.first_slice(divide_up(sampled.first, correlator.integration_rounds));
+  for (const BeamOutput& beam : beams) first = std::min(first, beam.output_rounds(sampled, cell).first);
+  return first;
 }
 
 Round first_settled_round(const Correlator& correlator, Round begins) {

@@ -29,8 +29,8 @@ std::vector<BeamOutput> beams_in(const Graph& graph);  // Throws BadInput.
 // The rounds that a correlator must save for a span of the antennas' rounds: the integrations that begin in it, and all
 // of it in each beam.
 Rounds rounds_of_products(const Graph& graph, Rounds sampled);
-// Where it must begin to save instead if its stages run from round 0, so that no earlier integration comes out whole.
-Round first_round_of_products(const Graph& graph, Rounds sampled);
+// Where it begins to save instead if its stages run from round 0: since `begins` is that, or is too late for a beam.
+std::optional<Round> first_round_of_products(const Graph& graph, Rounds sampled, Round begins);
 // The antennas' first round for which a beam is right, if its stages were new at round `begins`.
 Round first_settled_round(const Correlator& correlator, Round begins);
 

@@ -10,6 +10,7 @@
 #include "core/checksum.hpp"
 #include "core/codec.hpp"
 #include "core/suggest.hpp"
+#include "graph/guest_span.hpp"
 #include "graph/section.hpp"
 #include "graph/skew.hpp"
 
@@ -124,6 +125,7 @@ class GraphReader {
     for (const Section& output : file.tables("output")) add_output(output);
     if (graph_.outputs.empty() && !has_only_inputs) file.fail("output", "the graph saves nothing", "add an [[output]]");
     fill_in_checksum(graph_, nodes, shared);
+    read_guest_span(file, graph_);
 
     for (NodeId node = 0; node < nodes.size(); ++node) {
       if (graph_.nodes[node].stage == kFeedStage) add_feed(node);
@@ -332,7 +334,7 @@ std::vector<Plugin> load_plugins(const Section& file, const PluginLoader& load_p
 Graph parse_graph(std::string_view text, const std::string& path, const Catalog& catalog,
                   const PluginLoader& load_plugin) {
   const Section file = Section::parse(text, path);
-  file.allow_only({"name", "rate", "plugins", "defaults", "node", "link", "output"});
+  file.allow_only({"name", "rate", "plugins", "defaults", "node", "link", "output", "guest"});
   std::vector<Plugin> plugins = load_plugins(file, load_plugin);
   Graph graph = GraphReader(catalog).read(file);
   graph.plugins = std::move(plugins);
@@ -368,6 +370,7 @@ void read_params_again(Graph& graph, const std::vector<StageType>& types, bool f
     }
   }
   fill_in_checksum(graph, sections, shared);
+  read_guest_span(file, graph);
 }
 
 }  // namespace tidelock

@@ -4,6 +4,7 @@
 
 #include "client/guest_planner.hpp"
 #include "client/present_round.hpp"
+#include "graph/guest_span.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "log/frame_joiner.hpp"
 #include "log/reader.hpp"
@@ -31,12 +32,11 @@ Rounds output_rounds(const SpanOptions& span, const Graph& graph, Rounds given) 
   return {is_time(span.from) ? results.first : given.first, is_time(span.to) ? results.end : given.end};
 }
 
-// Stages that start at round 0 need no time to settle, so they have results from before the span too.
-void leave_out_earlier_results(const Graph& graph, Rounds sampled, Guest& guest) {
-  for (const Instrument* instrument : Instrument::all())
-    guest.from = std::max(guest.from, instrument->first_result(graph, sampled));
-  guest.stage_lead = std::max(guest.stage_lead, guest.from);
-  guest.lead = std::max(guest.lead, guest.from);
+std::optional<Round> first_result_from_round_0(const Graph& graph, Rounds sampled, const Guest& guest) {
+  for (const Instrument* instrument : Instrument::all()) {
+    if (const std::optional<Round> first = instrument->first_result(graph, sampled, guest.begins())) return first;
+  }
+  return std::nullopt;
 }
 
 // One of those committed rounds that has samples. Flags may go on for hours, so it reads only a few frames: the last,
@@ -76,12 +76,22 @@ Round logged_by_now(ClientSession& session, const Status& host, const Guest& gue
   return present.get();
 }
 
-std::optional<Round> where_it_began(ClientSession& session, const std::string& name) {
+std::optional<Guest> guest_named(ClientSession& session, const std::string& name) {
   const std::vector<RunSummary> runs = session.ask({Verb::list}).runs;
   const auto named = std::ranges::find(runs, name, &RunSummary::name);
   if (named == runs.end()) return std::nullopt;
-  const std::optional<Guest> guest = session.ask({.run = named->run, .links_of = kNoLinks}).options.guest;
-  return guest ? std::optional(guest->from) : std::nullopt;
+  return session.ask({.run = named->run, .links_of = kNoLinks}).options.guest;
+}
+
+// See graph/guest_span.hpp.
+Round span_in_its_graph(ClusterLocation location, const std::string& name, const Guest& guest) {
+  if (guest.from == 0 || guest.begins() != 0) return 0;
+  location.run = {name};
+  ClientSession session(location.resolve());
+  session.run_status();
+  if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
+    throw Failure("cannot fetch the plan of run " + name);
+  return guest_span_of(session.graph());
 }
 
 // A name may have been mistyped, and the run would then wait in silence.
@@ -111,8 +121,9 @@ void GuestFlags::add_to(CLI::App& app) {
       ->excludes("--rounds");
 }
 
-void GuestFlags::resolve(const ClusterLocation& cluster, const Graph& graph, const std::string& name,
+void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std::string& name,
                          RunOptions& options) const {
+  set_guest_span(graph, 0);  // It may have been copied from another guest.
   if (host.empty()) {
     if (span.to == kNow) throw BadInput("--to now needs --feeds-of");
     if (is_time(span.to) && !start_time_of(graph))
@@ -130,13 +141,26 @@ void GuestFlags::resolve(const ClusterLocation& cluster, const Graph& graph, con
   for (const Instrument* instrument : Instrument::all()) instrument->check_host(graph, hosts_graph);
 
   const Status status = session.run_status();
-  const std::optional<Round> began = where_it_began(session, name);
+  const std::optional<Guest> before = guest_named(session, name);
+  const auto began_or = [&](Round otherwise) { return before ? before->from : otherwise; };
   const Round now =
-      span.to == kNow || (span.from == kNow && !began) ? logged_by_now(session, status, guest) : began.value_or(0);
+      span.to == kNow || (span.from == kNow && !before) ? logged_by_now(session, status, guest) : began_or(0);
   const Rounds given = rounds_given(span, session.view().plan(), hosts_graph, now);
   const Rounds rounds = output_rounds(span, graph, given);
-  guest.from = span.from.empty() || span.from == kNow ? began.value_or(rounds.first) : rounds.first;
-  if (is_time(span.from) && guest.begins() == 0 && began != guest.from) leave_out_earlier_results(graph, given, guest);
+  guest.from = span.from.empty() || span.from == kNow ? began_or(rounds.first) : rounds.first;
+  Round sampled_from = 0;  // If that is later than its stages begin, in round 0.
+  if (is_time(span.from) && began_or(kForever) != guest.from) {
+    if (const std::optional<Round> first = first_result_from_round_0(graph, given, guest)) {
+      guest.from = *first;
+      sampled_from = given.first;
+    }
+  }
+  if (before && before->from == guest.from) sampled_from = span_in_its_graph(cluster, name, *before);
+  if (sampled_from > 0) {
+    set_guest_span(graph, sampled_from);
+    guest.stage_lead = std::max(guest.stage_lead, guest.from);
+    guest.lead = std::max(guest.lead, guest.from);
+  }
   if (!span.to.empty()) options.rounds = rounds.end;
   if (options.rounds <= guest.from) {
     throw BadInput(fmt::format("it would begin at round {}, and end at {}; rounds are counted as in run {}", guest.from,

@@ -10,8 +10,9 @@ namespace tidelock::cli {
 struct Instrument {
   using CheckHost = void (*)(const Graph& graph, const Graph& host);    // Throws BadInput if they differ on the input.
   using OutputRounds = Rounds (*)(const Graph& graph, Rounds sampled);  // Those that have the results of that input.
-  // Where the outputs of stages that run from round 0 must begin, to have no result of earlier input.
-  using FirstResult = Round (*)(const Graph& graph, Rounds sampled);
+  // If its stages run from round 0, or must since they would not settle in time from `begins`: the first round of the
+  // outputs that has a result of that input.
+  using FirstResult = std::optional<Round> (*)(const Graph& graph, Rounds sampled, Round begins);
 
   Instrument(CheckHost check, OutputRounds rounds, FirstResult first)
       : check_host(check), output_rounds(rounds), first_result(first) {
@@ -33,8 +34,8 @@ struct GuestFlags {
   SpanOptions span;
 
   void add_to(CLI::App& app);  // After the run's options.
-  // Completes the options of the run of that name. Throws BadInput.
-  void resolve(const ClusterLocation& cluster, const Graph& graph, const std::string& name, RunOptions& options) const;
+  // Completes the graph and the options of the run of that name. Throws BadInput.
+  void resolve(const ClusterLocation& cluster, Graph& graph, const std::string& name, RunOptions& options) const;
 };
 
 }  // namespace tidelock::cli

@@ -24,7 +24,7 @@ struct Options {
   bool json = false;
 };
 
-void add_host_and_span(const Options& options, const Graph& graph, const std::string& name, RunOptions& run) {
+void add_host_and_span(const Options& options, Graph& graph, const std::string& name, RunOptions& run) {
   const double rate = run.clock.rate;
   options.guest.resolve(options.cluster, graph, name_of_run(name, graph), run);
   if (!options.run.rate.empty() && run.clock.rate != rate)
@@ -60,13 +60,16 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::stri
     run.fixed_heads |= old.fixed_heads;
     add_host_and_span(options, graph, name, run);
   };
-  return {graph, options.run.resolve(graph, amend)};
+  const RunOptions amended = options.run.resolve(graph, amend);
+  return {graph, amended};
 }
 
 std::pair<Graph, RunOptions> graph_from_file(const Options& options, const std::string& name) {
   Graph graph = load_graph(options.graph).graph;
   remember_code(graph);  // Unlike that of --like, it has not come from the cluster.
-  return {graph, options.run.resolve(graph, [&](RunOptions& run) { add_host_and_span(options, graph, name, run); })};
+  const RunOptions amended =
+      options.run.resolve(graph, [&](RunOptions& run) { add_host_and_span(options, graph, name, run); });
+  return {graph, amended};
 }
 
 void warn_if_too_slow(const Graph& graph, const Status& status) {
