@@ -10,6 +10,9 @@
 
 A declared pipe has no first pass, so [its packets wait](1550-short-pipe-of-half-the-rate-succeeds.md).
 
+**Cost.** A fully declared file has its first three seconds read and decoded twice, and logs nothing until the first pass is over.
+A capture of the right rate is refused whole if its first seconds all lack the same end, of over a tenth, and its times show no pause there. No option overrules that.
+
 **Test.** `radio/tests/system/captures/capture_of_half_the_rate_is_refused.py`
 
 **Found by** a tester of the fixes to the inputs.

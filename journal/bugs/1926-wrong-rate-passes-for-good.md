@@ -22,6 +22,8 @@ Headers that state the rate keep the tenth of slack.
 A recording, a fast replay or a sender of bursts has no such times, and its low rate passes for loss: `radio/tests/system/captures/slightly_low_rate_is_refused_without_true_times.py`.
 So does any rate that is low by no more than two frames a second, or a hundredth.
 
+**Why it stays.** That test's capture is, byte for byte, one of the right rate whose digitiser blanks the last 3 frames of each second. To refuse it was tried, and was 2064. Only a header that states the rate tells them apart, and that is heeded.
+
 **Test.** `radio/tests/system/captures/wrong_rate_is_refused_however_the_frames_come.py`, and `PacketRates.*`.
 
 **Found by** a tester of the clients and connectors.

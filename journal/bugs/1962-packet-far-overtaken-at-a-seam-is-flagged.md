@@ -9,6 +9,11 @@
 **What was tried.** To leave open any gap within the whole patience of the end. That saves the packet, but most lossy files then fail until they are given again with `--until`, and a pipe that cannot be given again loses its last 64 packets instead.
 Files that are given as one lose nothing.
 
+Then the whole patience was given only to a file's first gap, so that lossy files would end as before. Both cases of the test passed, and so did those of lossy captures.
+But a recording whose only loss is its 30th frame from the end had just 970 of its 999 frames logged, with exit code 2 (`frames_that_overtake_near_the_end_are_logged.py`). That was undone.
+
+**Why it stays.** One input must be logged to its end on one night, and left open on another. The first night takes one lost packet among the last 64. The second takes the worst disorder of the whole file, just at its end, and costs one packet.
+
 **Test.** `radio/tests/system/captures/packet_overtaken_far_across_two_files_is_logged.py`
 
 **Found by** the developer who fixed 1631.

@@ -85,9 +85,11 @@ bool VdifRateCheck::is_of_a_lower_rate(const Second& next) const {
   const double took = samples_in(second_->heard - second_->began);
   const double half_of_lacking = static_cast<double>(lacking) / 2;
   const bool pauses = silence > half_of_lacking;
-  // If an earlier second went further, only the times can show that this one is whole.
-  if (longest_ - length() > lacking / 10) return !pauses && took > sent + half_of_lacking;
-  return !pauses || took < sent / 2;
+  if (longest_ - length() <= lacking / 10) return !pauses || took < sent / 2;
+  // An earlier second went further, so the times must show that this one is whole. A recording has none, and is held to
+  // its numbers as at its start, but for a few frames that chance may take twice running.
+  const bool has_times = samples_in(next.began - second_->began) >= sent / 2;
+  return has_times ? !pauses && took > sent + half_of_lacking : lacking >= kFewFrames * frame;
 }
 
 void VdifRateCheck::judge(const Second& next) {

@@ -99,6 +99,18 @@ TEST_F(PacketRates, SecondsThatHaveOnlyLostTheirEndsAreTaken) {
   EXPECT_EQ(taken(), 500);
 }
 
+TEST_F(PacketRates, SoAreTheyInBurstsOrWithNoTimesIfTheyLackOnlyAFewFramesOrDoSoOnce) {
+  start(true), seconds(0, 2);
+  for (std::int64_t second = 2; second < 8; ++second) send(second, 0, 50, 1ms), now += 950ms;
+  receiver->sequencer().advance(now + 1min);
+  EXPECT_EQ(taken(), 500);
+  start(false);
+  std::int64_t second = 0;
+  for (const Position sent : {100, 100, 50, 100, 50, 70, 93, 93, 100}) send(second++, 0, sent, 0s);
+  receiver->sequencer().finish();
+  EXPECT_EQ(taken(), 756);
+}
+
 TEST_F(PacketRates, SoAreTheyFromTheStartIfTheyPauseOrLoseTheLikeElsewhere) {
   for (const Position sent : {60, 97}) {
     start(true);
