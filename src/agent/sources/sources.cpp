@@ -397,7 +397,11 @@ std::string Sources::complaint(const Job& job, const State& state, LogId feed) c
   return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
 }
 
-bool Sources::is_live() const { return start_time_ && is_live_run(plan_, *start_time_); }
+// Before its start, a run can only be fed a rehearsal.
+bool Sources::is_live() const {
+  return start_time_ && is_live_run(plan_, *start_time_) &&
+         to_seconds(access_.loop.unix_time()) >= static_cast<double>(*start_time_);
+}
 
 std::vector<SourceReport> Sources::report() const {
   const Time now = access_.loop.now();

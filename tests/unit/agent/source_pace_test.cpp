@@ -38,5 +38,17 @@ TEST(SourcePace, InALiveRunAStreamThatKeepsTimeHoursEarlyStaysBehindAndNoOther) 
   EXPECT_FALSE(stays_behind(-600, 1, 0, true));
 }
 
+TEST(SourcePace, InAnyRunSoDoesOneThatKeepsTimeADayEarly) {
+  EXPECT_TRUE(stays_behind(-86400, 1));
+  EXPECT_TRUE(stays_behind(-80000, 1, 6400));
+  for (const double pace : {0.01, 0.5, 1.2, 100.0}) EXPECT_FALSE(stays_behind(-86400, pace)) << pace;
+}
+
+TEST(SourcePace, AndAStallOfItsHostDoesNotHideThat) {
+  SourcePace source;
+  for (std::int64_t tick = 0; tick <= 30; ++tick) source.note(tick * 100 - 86400 * 500, tick * 200ms + tick / 30 * 1s);
+  EXPECT_TRUE(source.stays_behind(0, kRate, true));
+}
+
 }  // namespace
 }  // namespace tidelock

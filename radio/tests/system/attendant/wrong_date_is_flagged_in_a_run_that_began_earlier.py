@@ -2,7 +2,6 @@
 """A run is submitted long after its start. One live digitiser of three has the date of the day before that, so it has
 nothing for the feed. The attendant must flag it. With --control it sends nothing at all."""
 # Bug: 1963
-# Open: always
 import os
 import sys
 import time
