@@ -13,7 +13,7 @@ If only the others could, it stops its pulse for 2.5 s in every 10, so that they
 
 **Cost.** Where neither side can go on, and each takes the dead for the other's, the role changes sides every few seconds. No feed is logged then in any case.
 
-**Not done.** If the coordinator hears both sides, `Partitions::update` still chooses between them without regard to racks.
+**Later.** [2080](2080-two-sides-depose-each-other.md) lessened that cost, and [2081](2081-lone-rack-is-kept-at-work.md) covers a coordinator that hears both sides.
 
 **Test.** `tests/system/failover/cut_off_rack_does_not_take_over.py`.
 

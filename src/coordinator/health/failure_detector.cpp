@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/grace.hpp"
+#include "coordinator/health/sides.hpp"
 
 namespace tidelock {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kMostPatience = 8s;
 constexpr Duration kPatienceHalfLife = 10s;
 constexpr Duration kTimeToGiveWay = 2500ms;  // Enough for any machine's turn to take over.
+constexpr Duration kTimeToSeekAgain = 30s;
 constexpr Duration kSettlingTime = 3s;
 constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
@@ -39,7 +41,11 @@ FailureDetector::FailureDetector(Loop& loop, const ClusterRecord& cluster, Incar
       patience_changed_at_(loop.now()),
       roll_call_ends_(loop.now() + 2 * least_patience_),
       updated_at_(loop.now()),
-      stragglers_(loop, cluster) {}
+      stragglers_(loop, cluster) {
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (!cluster.machines[id].up) down_at_first_.insert(id);
+  }
+}
 
 // Longer than the time between two reports, or two updates.
 Duration FailureDetector::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
@@ -331,13 +337,7 @@ void FailureDetector::hear_witnesses() {
 
 // Greater if only the machines that it hears could keep the runs' logs open, and less if only the others could.
 std::strong_ordering FailureDetector::weigh_sides(const ClusterMap& cluster) const {
-  bool has_work = false;
-  bool has_feeds = false;
-  for (const auto& [run, plan] : cluster.runs) {
-    if (!is_logging(plan.state)) continue;
-    has_work = true;
-    has_feeds |= std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
-  }
+  const bool has_work = std::ranges::any_of(cluster.runs, [](const auto& run) { return is_logging(run.second.state); });
   std::size_t in_service = 0;
   std::size_t heard = 0;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -348,13 +348,19 @@ std::strong_ordering FailureDetector::weigh_sides(const ClusterMap& cluster) con
   if (!has_work || heard == in_service || racks_.machines() != by_id_.size()) return std::strong_ordering::equal;
   // A coordinator that takes no work is no company for a lone worker, which may well reach the others.
   if (heard < 2) return std::strong_ordering::less;
-  const auto can_go_on = [&](bool is_heard) {
-    const auto is_of_side = [&](MachineId id) {
-      return is_in_service(cluster, id) && (by_id_[id] != nullptr) == is_heard && !short_of_disk(id);
-    };
-    return Seats(racks_, is_of_side).can_open(has_feeds, in_service);
+  const auto can_go_on = [&](const auto& is_at_hand) { return can_keep_logs_open(cluster, racks_, is_at_hand); };
+  if (can_go_on([&](MachineId id) { return is_alive(id) && !short_of_disk(id); })) {
+    // A side that works is not given up in the hope that a machine which is down may live.
+    const auto is_missing = [&](MachineId id) { return !is_alive(id) && cluster.machines[id].up; };
+    return can_go_on(is_missing) ? std::strong_ordering::equal : std::strong_ordering::greater;
+  }
+  // The last coordinator may have been of the other side, and have given way for want of those that it had as down.
+  const auto may_live = [&](MachineId id) {
+    const bool was_sought = loop_.now() - began_at_ < kTimeToSeekAgain && down_at_first_.contains(id) &&
+                            !members_.contains(cluster.machines[id].name);
+    return !is_alive(id) && !was_sought;
   };
-  return can_go_on(true) <=> can_go_on(false);
+  return can_go_on(may_live) ? std::strong_ordering::less : std::strong_ordering::equal;
 }
 
 // Those that are merely late count as silent, or a partition could be written off a few machines at a time.

@@ -128,6 +128,8 @@ class FailureDetector {
   Time patience_changed_at_;
   Time roll_call_ends_;  // Until then, machines that have not called yet may still be looking for this coordinator.
   Time updated_at_;
+  Time began_at_ = loop_.now();
+  std::set<MachineId> down_at_first_;
   Time calm_since_ = loop_.now();
   std::map<std::string, Member> members_;
   std::vector<Member*> by_id_;  // Those that are not silent.

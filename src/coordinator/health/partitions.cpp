@@ -1,6 +1,7 @@
 #include "coordinator/health/partitions.hpp"
 
 #include "cluster/grace.hpp"
+#include "coordinator/health/sides.hpp"
 
 namespace tidelock {
 namespace {
@@ -59,6 +60,32 @@ void Partitions::gather(const ClusterRecord& cluster, const Roll& roll, Time now
   }
 }
 
+// While the machines that would stay could not keep the logs open, those that have had no turn yet go first. If no side
+// could, the order is left as it is.
+void Partitions::favour_a_fit_side(std::vector<MachineId>& order, const ClusterMap& map, const Roll& roll,
+                                   Time now) const {
+  std::map<MachineId, std::vector<MachineId>> peers_of;
+  for (const auto& [partition, since] : since_) {
+    if (now - since < stale_complaint(roll)) continue;
+    peers_of[partition.first].push_back(partition.second);
+    peers_of[partition.second].push_back(partition.first);
+  }
+  if (peers_of.empty()) return;
+  const Racks racks = racks_of(map);
+  std::vector<MachineId> trial = order;
+  for (auto untried_end = trial.end(); untried_end != trial.begin();) {
+    std::set<MachineId> gone;
+    for (const MachineId id : trial) {
+      if (!gone.contains(id)) gone.insert(peers_of[id].begin(), peers_of[id].end());
+    }
+    const auto is_at_hand = [&](MachineId id) {
+      return roll[id] != nullptr && !roll[id]->disk_full && !gone.contains(id);
+    };
+    if (can_keep_logs_open(map, racks, is_at_hand)) return void(order = trial);
+    untried_end = std::stable_partition(trial.begin(), untried_end, [&](MachineId id) { return gone.contains(id); });
+  }
+}
+
 void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   gather(map, roll, now);
   std::map<MachineId, int> partitions_of;
@@ -88,6 +115,10 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   ranking.reserve(peers_of.size());
   for (const auto& [id, peers] : peers_of) ranking.emplace_back(worth(id), id);
   std::ranges::sort(ranking, std::greater{});
+  std::vector<MachineId> order;
+  order.reserve(ranking.size());
+  for (const auto& [value, id] : ranking) order.push_back(id);
+  favour_a_fit_side(order, map, roll, now);
 
   // The worthiest stays, and all that it cannot reach go. So none goes for the sake of one that goes too, and of two
   // groups that have lost each other, one is left whole.
@@ -96,7 +127,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   std::set<MachineId> kept;
   std::map<MachineId, MachineId> set_aside;  // Each with one that it is cut off from.
   const std::size_t heard = roll.present();
-  for (const auto& [value, id] : ranking) {
+  for (const MachineId id : order) {
     if (set_aside.contains(id)) continue;
     kept.insert(id);
     for (const MachineId peer : peers_of.at(id)) {

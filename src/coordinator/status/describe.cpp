@@ -53,7 +53,7 @@ std::string why_logs_wait(const Plan& plan, const RunReports& reports) {
   constexpr std::size_t kMostNamed = 8;
   std::vector<MachineId> away;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (plan.machines[id].cores > 0 && !reports.takes_work(id) && !reports.is_retired(id)) away.push_back(id);
+    if (is_in_service(reports.cluster(), id) && !reports.takes_work(id)) away.push_back(id);
   }
   return fmt::format(
       "{}; bring back one of {}, or `tidelock forget` those that are gone for good",

@@ -6,7 +6,6 @@ Racks of four, two and one machines. The largest loses its way to the others. Al
 Right: the run goes on. Seen: the two small racks are set aside, and the logs wait "for a second rack" until the network
 heals. With --control the largest loses its power instead."""
 # Bug: 2081
-# Open: always
 import os
 import shutil
 import subprocess

@@ -7,7 +7,6 @@ to etcd. Three machines of two racks are left, which is enough.
 Right: the run goes on there. Seen: the coordinator changes every two seconds, nothing is logged, and status seldom
 answers. With --control no machine is off."""
 # Bug: 2080
-# Open: always
 import os
 import shutil
 import subprocess

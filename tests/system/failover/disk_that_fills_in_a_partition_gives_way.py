@@ -6,7 +6,6 @@ Of three machines, the coordinator cannot connect to one, which is set aside. Th
 Right: the run goes on on the other two. Seen: the sound machine stays aside, and nothing more is acknowledged until the
 network heals. With --control the disk has room."""
 # Bug: 2082
-# Open: always
 import os
 import shutil
 import subprocess

@@ -212,6 +212,20 @@ TEST_F(Roll, ACoordinatorThatLosesMostMachinesGivesWayBeforeItDeclaresThemDead) 
   EXPECT_FALSE(detector->gives_way());
 }
 
+// Bug: 2080
+TEST_F(Roll, AStrandedCoordinatorIsSlowToSeekThoseThatItsPredecessorMissed) {
+  map.runs[1].state = RunState::running;
+  map.runs[1].logs.emplace_back().is_feed = true;
+  map.machines[3].up = map.machines[4].up = false;
+  take_over_from(0);
+  for (int second = 0; second < 30; ++second) {
+    pass(1s, {0, 1});
+    ASSERT_FALSE(detector->gives_way()) << second;
+  }
+  pass(3s, {0, 1});
+  EXPECT_TRUE(detector->gives_way());
+}
+
 TEST_F(Roll, ACoordinatorAloneNeverDeclaresAnyoneDead) { EXPECT_THAT(pass(1min, {0}), IsEmpty()); }
 
 TEST_F(Roll, GrowsMorePatientWhenTheDeadComeBack) {
