@@ -19,6 +19,12 @@ Round round_of(const std::string& shortage) {
   return at == std::string::npos ? 0 : std::strtoull(shortage.c_str() + at + kWords.size(), nullptr, 10);
 }
 
+// A node that cannot even be made, or restored, may just be too large for that machine.
+bool is_at_its_start(const std::string& shortage, const Plan& plan) {
+  const Round round = round_of(shortage);
+  return round == 0 || std::ranges::count(plan.cuts, round) > 0;
+}
+
 // A source that is short of processes may get as far as its shell, and then fails as any command does. If its machine
 // lacks nothing, the cause may well go with it, and is no reason to end another that works.
 bool is_better_left(const Plan& plan, MachineId id, const RunReport& report) {
@@ -110,10 +116,13 @@ void Shortages::update(Plan& plan, const RunReports& reports, Time now) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     const bool is_short = report != nullptr && !report->shortage.empty() && report->broken == plan.generation;
+    bool is_common = false;
     if (is_short && report->shortage.starts_with("node ") && failed_starts_ != plan.generation) {
       std::set<MachineId>& machines = lacked_on_[report->shortage];
       machines.insert(id);
-      if (machines.size() >= std::clamp<std::size_t>(reports.workers(), 2, 3))
+      is_common = machines.size() >= std::clamp<std::size_t>(reports.workers(), 2, 3);
+      const auto tried = std::ranges::count_if(machines, [&](MachineId each) { return reports.takes_work(each); });
+      if (is_common && (!is_at_its_start(report->shortage, plan) || std::cmp_greater_equal(tried, reports.workers())))
         hopeless_ = "machine " + plan.machines[id].name + ", like others before it: " + report->shortage;
     }
     if (is_short && records_[id].last != plan.generation && std::ranges::count(plan.placement, id) > 0) {
@@ -121,7 +130,7 @@ void Shortages::update(Plan& plan, const RunReports& reports, Time now) {
       // Another machine's failure may end a generation before this one has said anything.
       record.in_a_row = plan.generation - record.last <= kLongestGap ? record.in_a_row + 1 : 1;
       record.last = plan.generation;
-      if (record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries))
+      if (is_common || record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries))
         shun(plan, id, report->shortage, now);
     }
     any_left |= reports.takes_work(id) && !is_shunned(id);

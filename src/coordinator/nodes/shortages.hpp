@@ -15,8 +15,9 @@ class Shortages {
   bool is_shunned(MachineId id) const { return shunned_until_.contains(id); }
   // It is given no more nodes.
   bool is_avoided(MachineId id) const { return is_shunned(id) || (!sourceless_since_.empty() && unable_.contains(id)); }
-  // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
-  // Or what has kept the graph from starting in three placements, or on every machine. Then it does not fit.
+  // As of that update: what a node that had begun has lacked in the same round on three machines, or on all. Then it is
+  // the stage. Or what has kept the links from starting in three placements, or a node on every machine. Then it does
+  // not fit.
   const std::string& hopeless() const { return hopeless_; }
 
  private:

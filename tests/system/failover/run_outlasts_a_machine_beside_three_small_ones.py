@@ -6,7 +6,6 @@ and two are idle and sound.
 
 Right: it goes on. Seen: the run fails, and no sound machine has been tried. With --control only two are small."""
 # Bug: 2015
-# Open: always
 import subprocess
 import sys
 
