@@ -7,6 +7,7 @@
 #include "cluster/pulse.hpp"
 #include "cluster/pulse_pace.hpp"
 #include "cluster/request.hpp"
+#include "core/cipher_mismatch.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -78,6 +79,7 @@ void CoordinatorSession::connect() {
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
     if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
+    is_refused_ |= reason.find(kCipherMismatch) != std::string::npos;
     // A call that hangs from an outage that is over would keep this agent from the next coordinator.
     if (!hung_up_ && polling_ && loop_.now() - polled_at_ > kPulsePatience) polling_ = false;
     if (!std::exchange(hung_up_, true)) loop_.post(life_.guard([this] { poll_if_out_of_touch(); }));
@@ -151,6 +153,7 @@ void CoordinatorSession::receive(const Message& message) {
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
   hung_up_ = false;
+  is_refused_ = false;
   coordinator_has_store_ = directive.has_store;
   clock_lead_ = directive.sent_ms * 1ms - loop_.now();
   tolerance_ = directive.tolerance_ms * 1ms;
@@ -259,6 +262,15 @@ Time CoordinatorSession::silent_since(const Buffer& pulse) const {
   return std::min(now, std::max(sent_at, heard_at_) + turn());
 }
 
+// The cluster went on without this agent, which differs from it in `--no-encrypt`. As the coordinator, it would lock
+// the others out when they come back.
+bool CoordinatorSession::is_outsider() const {
+  if (!is_refused_) return false;
+  const ClusterMap& map = follower_.map();
+  const MachineId self = map.find_machine(self_.name);
+  return (self == kNoMachine || !map.machines[self].up) && std::ranges::count_if(map.machines, &Machine::up) >= 2;
+}
+
 void CoordinatorSession::poll_pulse() {
   polling_ = true;
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
@@ -269,7 +281,7 @@ void CoordinatorSession::poll_pulse() {
     if (!is_store_live_ && asked_at - pulse_->second >= kPulsePatience / 2) ask_for_pulse();
     // One that has not been asked cannot answer, and unless it has hung up, it may only be that etcd is slow.
     const Duration more = is_store_live_ ? 0ms : turn() + (hung_up_ ? 0ms : kUnaskedPatience);
-    if (asked_at - pulse_->second >= patience() + more) take_over();
+    if (asked_at - pulse_->second >= patience() + more && !is_outsider()) take_over();
   }));
 }
 

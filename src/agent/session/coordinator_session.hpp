@@ -44,6 +44,7 @@ class CoordinatorSession {
   void poll_map();
   Duration patience() const;
   Time silent_since(const Buffer& pulse) const;
+  bool is_outsider() const;
   void poll_pulse();
   void ask_for_pulse();
   void connect_afresh();
@@ -66,6 +67,7 @@ class CoordinatorSession {
   bool polling_ = false;
   bool coordinator_has_store_ = true;
   bool hung_up_ = false;
+  bool is_refused_ = false;        // For its cipher, since it last heard a coordinator.
   std::optional<TrunkLag> trunk_;  // To the coordinator's machine.
   Duration tolerance_ = kNever;
   bool holds_up_a_graph_ = false;  // The coordinator's machine runs some of its nodes, and others the rest.

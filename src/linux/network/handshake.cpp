@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/cipher_mismatch.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -53,15 +55,13 @@ std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, con
 
 void check_encrypts(const Challenge& challenge) {
   // Such a peer would refuse to dial back.
-  well_formed(challenge.encrypt == 0 || !is_plain_agent,
-              "the peer encrypts; start no agent with --no-encrypt, or else all of them");
+  if (challenge.encrypt != 0 && is_plain_agent) throw Malformed(fmt::format("the peer encrypts; {}", kCipherMismatch));
   if (challenge.encrypt != 0) return;
   // Lets a client talk to agents that have --no-encrypt; its own gain was not measured. Off, since an impostor could
   // then ask for no cipher. Set it only for such a cluster. See journal/bugs/214-local-user-takes-over.md.
   const char* allowed = std::getenv(kPlainVariable);  // NOLINT(*mt-unsafe)
   if (allowed != nullptr && allowed == std::string_view("1")) return;
-  throw Malformed(fmt::format("{}; start no agent with --no-encrypt, or else all of them, and give clients {}=1",
-                              kPlainPeer, kPlainVariable));
+  throw Malformed(fmt::format("{}; {}, and give clients {}=1", kPlainPeer, kCipherMismatch, kPlainVariable));
 }
 
 Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret) {

@@ -5,21 +5,24 @@ Two such agents are started by mistake beside a cluster that encrypts. Later the
 
 Right: it goes on. Seen: the two coordinate, and no command works any more. With --control they encrypt."""
 # Bug: 2017
-# Open: by timing
 import sys
 import time
 
-from support.lab import F, Lab, feed, ok, power_off, said, until
+from support.lab import F, Lab, feed, need, ok, power_off, said, until
 
 with Lab() as c:
+    def has_said(name, words):
+        return words in (c.root / f"{name}.log").read_text()
+
     c.cluster(3)
     ok(c("submit", c.graph, "--machines", 3), "submit")
     feed(c, bytes(100 * F), 0)
     for name in "p", "q":
         c.agent(name, post=[] if "--control" in sys.argv else ["--no-encrypt"])
-    time.sleep(2)
+        need("--control" in sys.argv or until(lambda: has_said(name, "the peer encrypts"), 60), "it was not refused")
     power_off(c, c.machines)
-    until(lambda: any("now coordinates the" in (c.root / f"{name}.log").read_text() for name in "pq"), 15)
+    if until(lambda: any(has_said(name, "now coordinates the") for name in "pq"), 15) and "--control" not in sys.argv:
+        sys.exit("an agent that was refused has taken over")
     time.sleep(5)  # Until the others count as down.
     for name in c.machines:
         c.start(name)
