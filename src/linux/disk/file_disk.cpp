@@ -147,7 +147,7 @@ void FileDisk::replace_often(const std::string& path, Buffers bytes, Done done) 
 void FileDisk::link(const std::string& existing, const std::string& path, Done done) {
   if (waits_for_folder(path, [=, this] { link(existing, path, done); })) return;
   const auto start = [=, this, entry = linking_.insert(path)](DiskResult) {
-    writers_.submit([=, this] { return folder_.link(existing, path); },
+    writers_.submit([=, this] { return folder_.despite_shortage([&] { return folder_.link(existing, path); }); },
                     [=, this](DiskResult result) {
                       linking_.erase(entry);
                       stop_if_failed(result, path);
@@ -252,8 +252,9 @@ void FileDisk::start_next(const std::string& path) {
         for (const Folder::Extent& extent : extents) size += Buffer::total_size(extent.bytes);
         const auto write = [&] {
           if (!has_room(kind, size)) return DiskResult::full;
-          if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
-          return folder_.write(path, extents);
+          return folder_.despite_shortage([&] {
+            return kind == Kind::replace ? folder_.replace(path, extents.front().bytes) : folder_.write(path, extents);
+          });
         };
         const auto claim = [&](std::uint64_t bytes) { folder_.allocate(path, extents.front().offset, bytes); };
         if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write, claim);

@@ -13,6 +13,7 @@
 
 #include "core/types.hpp"
 #include "linux/disk/file_io.hpp"
+#include "linux/os/spare_means.hpp"
 
 namespace tidelock {
 namespace {
@@ -244,6 +245,19 @@ bool Folder::sync(const std::string& name) {
   if (fdatasync(file.get()) == 0) return sync_name(name);
   drop_cached_pages(file);
   return false;
+}
+
+// Only the first changes of a shortage wait for it to pass.
+DiskResult Folder::despite_shortage(const std::function<DiskResult()>& change) {
+  constexpr int kPlenty = 32;
+  if (lacks_descriptors_ && has_spare_descriptors(kPlenty)) lacks_descriptors_ = false;
+  DiskResult result = DiskResult::full;
+  if (!lacks_descriptors_) {
+    result = change();
+    if (result != DiskResult::full || has_spare_descriptors(kPlenty)) return result;
+    lacks_descriptors_ = true;
+  }
+  return try_with_own_descriptors([&] { result = change(); }, fd_.get()) ? result : change();
 }
 
 // A moment without descriptors should not pass for a damaged disk.

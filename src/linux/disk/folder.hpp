@@ -58,6 +58,9 @@ class Folder {
   bool sync(const std::string& name);
   bool sync_file_system() const { return syncfs(fd_.get()) == 0; }
 
+  // Makes a write, replacement or link even if the process has no descriptor left for it.
+  DiskResult despite_shortage(const std::function<DiskResult()>& change);
+
  private:
   Fd open_patiently(const std::string& name, int flags, mode_t mode = 0666) const;
   Fd open_to_read(const std::string& name) const;
@@ -68,6 +71,7 @@ class Folder {
 
   std::filesystem::path path_;
   Fd fd_;
+  std::atomic<bool> lacks_descriptors_ = false;
   std::shared_ptr<void> lock_;
   DirectAppender appender_;
   std::mutex mutex_;

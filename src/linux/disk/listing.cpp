@@ -1,25 +1,17 @@
 #include "linux/disk/listing.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
+
+#include <thread>
 
 #include "core/error.hpp"
-#include "linux/os/thread.hpp"
+#include "core/types.hpp"
+#include "linux/os/spare_means.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr Duration kShortagePause = 20ms;
-
-// The limit is on a table of descriptors, and a thread can have an empty one of its own. Does nothing if no thread can
-// be had either.
-void try_with_own_descriptors(const Task& task) {
-  try {
-    start_thread("disk-list", [&] { close_range(0, ~0U, CLOSE_RANGE_UNSHARE), task(); }).join();
-  } catch (const std::system_error&) {
-    return;
-  }
-}
 
 }  // namespace
 

@@ -60,6 +60,25 @@ TEST_F(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   EXPECT_GT(disk->free_bytes(), 0U);
 }
 
+// Bug: 1911
+TEST_F(RealDisk, IsNotFullForWantOfADescriptor) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer needs descriptors itself, and knows of only one table";
+#endif
+  ASSERT_EQ(write("log/first", 0, {patterned(10)}), DiskResult::ok);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{256, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  std::vector<Fd> taken;
+  while (Fd next{dup(STDERR_FILENO)}) taken.push_back(std::move(next));
+  const DiskResult result = write("log/next", 0, {patterned(10)});
+  taken.clear();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(result, DiskResult::ok);
+  EXPECT_EQ(read("log/next"), patterned(10));
+}
+
 TEST_F(RealDisk, OneWriteThatHangsIsNoticedThoughOthersFinish) {
   ASSERT_EQ(mkfifo((folder.path / "pipe").c_str(), 0600), 0);  // Opening it blocks until it has a reader.
   disk->write("pipe", 0, {patterned(10)}, nullptr);
