@@ -213,6 +213,7 @@ Report Agent::make_report() {
   report.unix_ns = std::clamp(context_.loop.unix_time(), 0ns, kLatestUnixTime).count();
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
+  report.slow_members = prober_.members().slow();
   report.newest_seen = follower_.served_until();
   report.has_caught_up = has_caught_up_;
   report.outlived_etcd = has_caught_up_ && follower_.served_until() > 0;
@@ -231,6 +232,7 @@ Report Agent::make_report() {
     for (const Holding& holding : of_run->holdings) {
       const Head* head = share.logs().head(holding.log);
       has_stalled_log |= head != nullptr && head->commit_wait() > kStalledCommit;
+      if (head != nullptr) prober_.members().note(share.plan().logs[holding.log], holding, head->commit_wait());
     }
     report.runs[run] = std::move(*of_run);
   }

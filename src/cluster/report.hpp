@@ -95,6 +95,7 @@ struct Report {
   std::uint32_t disk_wait_ms = 0;        // See Disk::longest_wait.
   std::uint32_t stall_ms = 0;            // The longest that the agent has lately stood still.
   std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
+  std::vector<MachineId> slow_members;   // Of logs that wait here. They are as slow to receive from each other.
   std::string page;                      // The URL at which it can be watched.
   std::int64_t unix_ns = 0;
   // The last directive's `sent_ms`, plus the time since it came. So the coordinator sees how long the two took.
@@ -113,7 +114,7 @@ struct Report {
   std::vector<RunId> lacking_files;  // Closed runs of which it has lost some since they were last open.
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
             unreachable, page, unix_ns, runs, saved, uncovered, output_ends, newest_seen, also_holds, also_began,
-            cluster, lacking_files, has_caught_up, outlived_etcd, echo_ms)
+            cluster, lacking_files, has_caught_up, outlived_etcd, echo_ms, slow_members)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }

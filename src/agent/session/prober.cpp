@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "agent/session/ping.hpp"
 #include "cluster/grace.hpp"
 #include "core/wire.hpp"
 
@@ -16,14 +17,6 @@ constexpr int kSentries = 3;
 constexpr std::size_t kFewMachines = 10;  // That can all keep dialling each other.
 constexpr std::size_t kSuspectsPerPing = 8;
 constexpr std::size_t kJumboFrameBytes = 9000;
-
-// Only that agent answers, so one whose address leads to another counts as out of reach.
-struct Ping {
-  static constexpr std::uint8_t kType = 0;
-  Incarnation to = 0;
-  std::string padding;
-  TL_FIELDS(to, padding)
-};
 
 // A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
 void add_sentry_duty(const ClusterMap& map, MachineId self, std::set<MachineId>& peers) {
@@ -59,10 +52,14 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
 bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection; }
 
 Prober::Prober(Loop& loop, Network& network, NotingNetwork& others, const ClusterMap& map, Incarnation self)
-    : network_(network), others_(others), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
+    : network_(network), others_(others), map_(map), members_(loop, network, map), ticker_(loop, kPingPeriod, [this] {
+        ping_all();
+      }) {
   network.serve(Lane::echo, [this, self](ConnectionPtr accepted) {
     auto& caller = callers_.add(std::move(accepted));
     caller.connection->on_message = [this, &caller, self](const Message& ping) {
+      if (ping.type == AskTrial::kType)
+        return void(caller.trial = members_.try_path(expect<AskTrial>(ping), *caller.connection));
       if (expect<Ping>(ping).to != self) return callers_.close(caller);
       if (caller.connection->queued_bytes() == 0) caller.connection->send(0, {}, {});
     };
@@ -134,6 +131,7 @@ void Prober::check_oldest_connection() {
 
 void Prober::ping_all() {
   ++pings_;
+  members_.tick();
   take_up_suspects();
   check_oldest_connection();
   for (auto& [id, peer] : peers_) {

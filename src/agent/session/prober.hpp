@@ -9,6 +9,7 @@
 // its clients.
 #pragma once
 
+#include "agent/session/member_timer.hpp"
 #include "agent/session/noting_network.hpp"
 #include "cluster/run_graphs.hpp"
 #include "core/sessions.hpp"
@@ -27,6 +28,7 @@ class Prober {
   void suspect(std::vector<MachineId> peers) { suspects_ = std::move(peers); }
   void note_stalled_log(bool is_so) { has_stalled_log_ = is_so; }  // One that this machine heads gets no quorum.
   std::vector<Incarnation> unreachable() const;
+  MemberTimer& members() { return members_; }
   void say_yes(ConnectionPtr connection);  // Once, as to a ping.
 
  private:
@@ -45,6 +47,7 @@ class Prober {
   };
   struct Caller {
     ConnectionPtr connection;
+    std::unique_ptr<MemberTimer::Trial> trial;
   };
 
   Peer* watch(MachineId id);  // Null if it is down.
@@ -62,6 +65,7 @@ class Prober {
   bool has_stalled_log_ = false;
   std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
+  MemberTimer members_;
   Sessions<Caller> callers_;
   Ticker ticker_;
 };

@@ -52,6 +52,9 @@ class RunReports {
     const Report* report = detector_.latest(id);
     return report != nullptr ? std::max<Duration>(report->disk_wait(), report->stall_ms * 1ms) : 0s;
   }
+  bool is_slow_to_receive(MachineId member, MachineId head) const {
+    return detector_.is_alive(head) && std::ranges::count(detector_.latest(head)->slow_members, member) > 0;
+  }
   bool can_write(MachineId id) const;  // It is up, and its disk has room and answers.
   std::optional<std::uint64_t> free_bytes(MachineId id) const {
     return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;

@@ -17,6 +17,13 @@ bool waits_for_one_member(const Tail& tail, const RunReports& reports) {
   });
 }
 
+// No quorum can do without them, and they would be as slow under any head.
+bool has_slow_members(const Tail& tail, const RunReports& reports) {
+  const auto& [members, code] = tail.ensemble;
+  const auto is_slow = [&](const Member& member) { return reports.is_slow_to_receive(member.machine, tail.head()); };
+  return std::cmp_greater_equal(std::count_if(members.begin() + 1, members.end(), is_slow), code.veto());
+}
+
 }  // namespace
 
 bool SlowHeads::Log::waits() const { return std::max(lap.took, last_lap.took) >= kLongLap; }
@@ -59,7 +66,8 @@ MachineId SlowHeads::update(const Plan& plan, const RunReports& reports, double 
     if (!log.waits() || !log.lost.is_telling()) continue;
     slow.insert(log.head);
     is_shown |= log.waits_for_the_network() && log.lost.is_too_much() && now - log.advanced_at < kStandstill &&
-                !is_kept_waiting(tail, reports) && !waits_for_one_member(tail, reports);
+                !is_kept_waiting(tail, reports) && !waits_for_one_member(tail, reports) &&
+                !has_slow_members(tail, reports);
   }
   // From the map, since a coordinator that is set aside gives way to another.
   for (const auto& [id, sentence] : reports.cluster().stragglers) {

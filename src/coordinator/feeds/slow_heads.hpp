@@ -1,7 +1,7 @@
 // Finds the head whose network holds a log back, where there may be no other head to compare it with.
 //
-// Its frames wait for their quorum long after its own disk has them, no member's disk or cores explain that, and the
-// log loses time. All the machines' networks may be that slow, so a move that does not help is not repeated.
+// Its frames wait for their quorum long after its own disk has them, no member's disk, cores or network explain that,
+// and the log loses time. All the machines' networks may be that slow, so a move that does not help is not repeated.
 #pragma once
 
 #include "coordinator/facts/run_reports.hpp"

@@ -6,7 +6,6 @@ One feed is recorded on three machines. The two that follow its head then each r
 Right: the head, which is the only sound machine, stays in service. Seen: it is set aside, and the feed has two copies
 and is no faster. With --control only one of them is slow."""
 # Bug: 2100
-# Open: by timing
 import os
 import shutil
 import subprocess
