@@ -1,0 +1,11 @@
+# 2225: A schedule whose comment says that its times are local is read as UTC
+
+**Open.** Under `# times in SAST`, `# times are local`, `# all times UTC+2`, `# local time, field, ra, dec` or `# times in TAI`, the times pass for UTC. Under `# offsets in minutes`, `+30` is 30 s. The exit code is 0, and the scans are phased and labelled at the wrong times. `# times in LST` and `# time(AWST) field ra dec` are refused.
+
+**Promise.** A comment that gives another order, unit or frame than the file would be read in is refused (docs/correlator.md).
+
+**Cause.** The other units of a schedule, in `radio/correlator/scans.cpp`, have no scale or unit of time but `lst`.
+
+**Test.** `radio/tests/system/correlator/schedule_in_local_time_is_not_read_as_utc.py`
+
+**Found by** a tester of the clients and connectors.
