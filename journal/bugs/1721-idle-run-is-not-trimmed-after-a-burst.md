@@ -7,6 +7,8 @@
 **What was built, and undone.** A part that had stood at a cut for 2 s took that one. The run was then trimmed, but past the only checkpoint from which it could be exported ([2010](2010-idle-run-cannot-be-exported.md)), which is worse.
 A cure needs a cut where the retention begins. That takes a rewind of sound nodes, or nodes that wait for their agent in a burst.
 
+A shorter stride was tried too ([2011](2011-idle-run-cannot-be-audited.md)). It leaves records within the retention, but trimming goes by the safe cut, which still lay 1,100 to 1,500 rounds back.
+
 **Test.** `tests/system/disks/idle_run_is_trimmed_after_a_burst.py` lets the cuts close up before each of several bursts.
 The set-up of 1442's test failed so twice. That now gives its run a rate, and should go back to `--rate max` once this is fixed.
 
