@@ -281,7 +281,9 @@ Holding HeldLog::holding() const {
   const std::optional<std::size_t> member = membership();
   for (const auto& [id, replica] : replicas_) {
     if (!replica.loaded()) continue;
-    holding.copies.push_back({id.first, replica.durable(), id.second, 0, replica.files_end()});
+    const bool has_remains =
+        std::ranges::any_of(layout().lost.runs(), [&copy = replica](Rounds lost) { return copy.has_files(lost); });
+    holding.copies.push_back({id.first, replica.durable(), id.second, 0, replica.files_end(), has_remains});
     if (id.first == tail.epoch) holding.committed = std::max(holding.committed, replica.commit_mark());
     if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.

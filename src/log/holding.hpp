@@ -9,9 +9,10 @@ struct EpochCopy {
   Epoch epoch = 0;
   RoundSet rounds;  // Synced, and sound as far as is known.
   Shard shard = kWhole;
-  Round read_back_end = 0;  // It has been read from the medium up to here, since the coordinator asked for that.
-  Round files_end = 0;      // How far its files go, sound or not.
-  TL_FIELDS(epoch, rounds, shard, read_back_end, files_end)
+  Round read_back_end = 0;   // It has been read from the medium up to here, since the coordinator asked for that.
+  Round files_end = 0;       // How far its files go, sound or not.
+  bool has_remains = false;  // Its files have records of rounds that the plan calls lost, sound or not.
+  TL_FIELDS(epoch, rounds, shard, read_back_end, files_end, has_remains)
 };
 
 struct Holding {

@@ -27,7 +27,7 @@ class Replica {
   const RecordFormat& format() const { return format_; }
   bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
-  bool has_files() const { return !files_.files_with({0, kForever}).empty(); }
+  bool has_files(Rounds with = {0, kForever}) const { return !files_.files_with(with).empty(); }
   Round files_end() const { return files_.end(); }
   bool disk_full() const { return disk_full_ || (held_ && held_for_room_ && !queue_.empty()); }
   const RoundSet& durable() const { return durable_; }

@@ -12,7 +12,7 @@ bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) co
 }
 
 Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds,
-               bool only_wholes)
+               bool only_wholes, const RoundSet& ignored)
     : coverage(segment.code), racks_(&reports.racks()) {
   const Code code = segment.code;
   wants_wholes = only_wholes || code.is_mirror() || reports.workers() < code.w;
@@ -25,7 +25,7 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   const Seats& seats = reports.roomy_seats();
   const bool is_too_wide = !wants_wholes && seats.width(is_feed, in_service) < wanted;
   most_in_a_rack = seats.limit_for(wanted, is_too_wide ? code.n - code.k : code.losses());
-  const RoundSet kept = plan.logs[log].kept(rounds);
+  const RoundSet kept = ignored.missing(plan.logs[log].kept(rounds));
   kept_rounds = kept.count();
 
   std::vector<Holder> done;
@@ -62,6 +62,15 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   // Holders that no disk has room for cannot make up for a rack.
   const std::size_t expected = std::max({k_, firsts.size(), std::min(wanted, std::max(able.size(), seats.machines()))});
   find_seconds(expected - k_, firsts, done, fetching);
+}
+
+Survey Survey::to_spare(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment,
+                        const Holder& holder) {
+  const RoundSet& lost = plan.logs[log].lost;
+  const Holding* holding = reports.holding(holder.machine, log);
+  const EpochCopy* copy = holding == nullptr ? nullptr : holding->find(segment.epoch, holder.shard);
+  const bool has_none = copy != nullptr && !copy->has_remains && copy->rounds.within(lost).empty();
+  return {plan, reports, log, segment, segment.rounds, false, has_none ? lost : RoundSet{}};
 }
 
 void Survey::find_seconds(std::size_t spares, std::span<const Holder> firsts, const std::vector<Holder>& done,
@@ -102,7 +111,7 @@ std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const R
     for (const EpochCopy& copy : holding.copies) {
       const Segment* segment = plan.logs[holding.log].find_segment(copy.epoch);
       if (segment == nullptr || std::ranges::count(segment->holders, Holder{machine, copy.shard}) > 0) continue;
-      const Survey survey(plan, reports, holding.log, *segment, segment->rounds);
+      const Survey survey = Survey::to_spare(plan, reports, holding.log, *segment, {machine, copy.shard});
       if (!survey.is_full()) continue;
       SpareCopy& spare = spares.emplace_back(SpareCopy{{holding.log, copy.epoch, copy.shard}});
       if (!copy.rounds.empty()) {

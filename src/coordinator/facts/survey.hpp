@@ -17,7 +17,10 @@ namespace tidelock {
 
 struct Survey {
   Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds,
-         bool only_wholes = false);
+         bool only_wholes = false, const RoundSet& ignored = {});
+  // Of the rounds that must be on others before `holder` can be spared: all, but for lost ones that it has nothing of.
+  static Survey to_spare(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment,
+                         const Holder& holder);
 
   bool wants_wholes = false;
   std::size_t most = 0;    // Holders, however many machines there are.

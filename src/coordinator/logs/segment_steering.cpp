@@ -55,7 +55,11 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
     return segment.holders.push_back({tail.head(), kWhole});
   if (replace_cramped(log, segment, survey)) return;
   const std::vector<Holder> recruits = recruit(log, segment, survey);
-  std::erase_if(segment.holders, [&](const Holder& holder) { return is_needless(holder, survey); });
+  std::erase_if(segment.holders, [&](const Holder& holder) {
+    if (is_needless(holder, survey)) return true;
+    return reports_.is_leaving(holder.machine) && plan_.logs[log].lost.overlaps(segment.rounds) &&
+           Survey::to_spare(plan_, reports_, log, segment, holder).is_full();
+  });
   segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
 }
 

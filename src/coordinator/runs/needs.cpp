@@ -33,12 +33,11 @@ class Lister {
   }
 
   bool may_have_lost_rounds(MachineId id, const LogLayout& layout, const Holding* holding) const {
-    const auto keeps = [&](const Segment& segment) {
-      const bool has_copy =
-          holding != nullptr && std::ranges::count(holding->copies, segment.epoch, &EpochCopy::epoch) > 0;
-      return layout.lost.overlaps(segment.rounds) && (!plan_.machines[id].up || segment.is_held_by(id) || has_copy);
-    };
-    return std::ranges::any_of(layout.sealed, keeps) || keeps(layout.tail.as_segment());
+    if (!plan_.machines[id].up) return !layout.lost.empty();
+    const auto is_kept = [&](const EpochCopy& copy) { return copy.has_remains && layout.find_segment(copy.epoch); };
+    if (holding != nullptr && std::ranges::any_of(holding->copies, is_kept)) return true;
+    const Segment tail = layout.tail.as_segment();
+    return layout.lost.overlaps(tail.rounds) && tail.is_held_by(id);
   }
 
   void need(Need::Kind kind, Whereabouts seen, std::string name = {}) {
