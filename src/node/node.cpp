@@ -89,7 +89,7 @@ void Node::restore(ByteView snapshot) {
 
 void Node::find_next_cut() {
   cut_round_ = kForever;
-  const Round period = control_.cut_period.load(kRelaxed);
+  const Round period = std::min(control_.cut_period.load(kRelaxed), kForever);  // So that no sum below wraps round.
   if (period == 0) return;
   const Round first = std::max(round_ - std::min(round_, setup_.cut_offset), control_.cut_taken.load(kRelaxed) + 1);
   const Round cut = (first + period - 1) / period * period;
