@@ -37,4 +37,4 @@ with Lab() as c:
     run = tl("run", c.graph, "--dir", c.root / "night", "--rounds", 100)
     read = tl("read", "--dir", c.root / "night", "out")
     print(f"reference exits {reference.returncode}, and run {run.returncode}: {said(run)}")
-    sys.exit(int(not reference.stderr == read.stderr == struct.pack("100i", *range(100))))
+    sys.exit(int(not reference.stdout == read.stdout == struct.pack("100i", *range(100))))
