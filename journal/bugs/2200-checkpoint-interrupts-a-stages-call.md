@@ -6,8 +6,11 @@
 
 **Cause.** `make_frozen_copy` installs a handler in the stage's process, and the copy's end raises its signal in the middle of a round. `SA_RESTART` does not cover `poll`, `select` or `nanosleep`. No document tells a stage's author to expect that. It is what the fix of [1901](1901-stage-reaps-the-copy-that-saves-it.md) leaves.
 
+**Fix.** The copy ends with no signal, and the stage's process has no handler. The node looks at its copies between turns.
+
+**Cost.** While a copy lives, its node wakes every 5 ms. A copy that dies is noticed only when the turn ends.
+
 **Test.** `tests/system/failover/checkpoint_interrupts_no_call_of_a_stage.py`.
 
 **Found by** a tester of the core.
 
-**Open.**

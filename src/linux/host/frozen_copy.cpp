@@ -15,14 +15,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kWatchPeriod = 5ms;
+
 struct Copy {
-  pid_t pid = 0;  // 0 once it has ended.
+  pid_t pid = 0;
   Round cut = 0;
   ControlBlock* control = nullptr;
 };
-// A child that ends with any other signal than SIGCHLD is hidden from the stage's own calls of wait().
-constexpr int kCopyEnded = SIGSTKFLT;  // Linux has no use for it.
-std::vector<Copy> copies;              // Resized only while there is one thread, and both signals are blocked.
+std::vector<Copy> copies;
 
 bool has(const std::string& text, const char* part) { return text.find(part) != std::string::npos; }
 bool is_runtimes(const std::string& name) { return has(name, "/memfd:tidelock-"); }
@@ -61,57 +61,50 @@ bool has_only_private_memory() {
   return verdict;
 }
 
-// A copy that has been stopped would not even feel its alarm, so it is woken. The stage's own children are left to it.
-void reap_copies(int /*signal*/) {
-  const int error = errno;
-  for (Copy& copy : copies) {
-    int status = 0;
-    if (copy.pid == 0 || waitpid(copy.pid, &status, WNOHANG | WUNTRACED | __WALL) == 0) continue;
-    if (WIFSTOPPED(status)) {
-      kill(copy.pid, SIGCONT);
-    } else if (status == 0) {
-      copy.pid = 0;
-    } else {
-      copy.control->round = copy.cut;
-      if (WIFSIGNALED(status) && WTERMSIG(status) != SIGALRM) raise(WTERMSIG(status));
-      raise(SIGKILL);
-    }
-  }
-  errno = error;
-}
-
 // The stage neither handles the signal, nor ignores it, nor blocks it to wait for it.
 bool has_no_use_for(int signal) {
   struct sigaction action {};
   sigset_t blocked;
   sigaction(signal, nullptr, &action);
   sigprocmask(SIG_BLOCK, nullptr, &blocked);
-  return (action.sa_handler == SIG_DFL || action.sa_handler == reap_copies) && (action.sa_flags & SA_NOCLDWAIT) == 0 &&
-         sigismember(&blocked, signal) == 0;
+  return action.sa_handler == SIG_DFL && (action.sa_flags & SA_NOCLDWAIT) == 0 && sigismember(&blocked, signal) == 0;
+}
+
+// A copy that has been stopped would not even feel its alarm, so it is woken.
+bool has_finished(const Copy& copy) {
+  int status = 0;
+  if (waitpid(copy.pid, &status, WNOHANG | WUNTRACED | __WALL) == 0) return false;
+  if (WIFSTOPPED(status)) {
+    kill(copy.pid, SIGCONT);
+  } else if (status != 0) {
+    copy.control->round = copy.cut;
+    if (WIFSIGNALED(status) && WTERMSIG(status) != SIGALRM) raise(WTERMSIG(status));
+    raise(SIGKILL);
+  }
+  return status == 0;
 }
 
 }  // namespace
 
 bool can_freeze_stage() {
-  return has_no_use_for(SIGCHLD) && has_no_use_for(kCopyEnded) && has_one_thread() && has_no_descriptors() &&
-         has_only_private_memory();
+  return has_no_use_for(SIGCHLD) && has_one_thread() && has_no_descriptors() && has_only_private_memory();
 }
 
+// A child that ends with no signal interrupts no call of the stage's, and is hidden from its wait().
 Side make_frozen_copy(ControlBlock& control, Round cut) {
-  sigset_t blocked;
-  sigset_t before;
-  sigemptyset(&blocked);
-  for (const int signal : {SIGCHLD, kCopyEnded}) sigaddset(&blocked, signal);
-  sigprocmask(SIG_BLOCK, &blocked, &before);
-  for (const int signal : {SIGCHLD, kCopyEnded})
-    std::signal(signal, reap_copies);  // The first says that one has stopped.
-  const auto pid = static_cast<pid_t>(syscall(SYS_clone, long{kCopyEnded}, nullptr, nullptr, nullptr, nullptr));
-  std::erase_if(copies, [&](const Copy& copy) { return pid == 0 || copy.pid == 0; });
+  const auto pid = static_cast<pid_t>(syscall(SYS_clone, 0L, nullptr, nullptr, nullptr, nullptr));
+  if (pid < 0) return Side::no_copy;
   if (pid > 0) copies.push_back({pid, cut, &control});
   if (pid == 0) prctl(PR_SET_PDEATHSIG, SIGKILL);
-  sigprocmask(SIG_SETMASK, &before, nullptr);
-  if (pid < 0) return Side::no_copy;
   return pid == 0 ? Side::copy : Side::original;
+}
+
+Time watch_copies(Time now) {
+  static Time look_at{};
+  if (copies.empty()) return kNever;
+  if (now < look_at) return look_at;
+  std::erase_if(copies, has_finished);
+  return look_at = now + kWatchPeriod;
 }
 
 }  // namespace tidelock

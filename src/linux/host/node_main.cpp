@@ -94,8 +94,10 @@ void checkpoint(const std::string& node, ControlBlock* control, Round cut, Node:
 void run_generation(Node& node, MappedRegion& region) {
   while (!node.superseded()) {
     node.begin_turn(monotonic_now());
-    const std::optional<Sleep> sleep = node.end_turn(monotonic_now());
-    sleep ? region.sleep(sleep->until) : region.carry_on();
+    const Time now = monotonic_now();
+    const std::optional<Sleep> sleep = node.end_turn(now);
+    const Time look_at = watch_copies(now);
+    sleep ? region.sleep(std::min(sleep->until, look_at)) : region.carry_on();
   }
   region.leave();
   node.leave();
@@ -184,7 +186,8 @@ int node_main() {
   } catch (const Nondeterminism& error) {
     return die(NodeExit::Cause::nondeterminism, error.what());
   } catch (const std::exception& error) {
-    return die(is_shortage(error) ? NodeExit::Cause::shortage : NodeExit::Cause::crashed, error.what());
+    const bool is_short = is_shortage(error) || is_out_of_processes();
+    return die(is_short ? NodeExit::Cause::shortage : NodeExit::Cause::crashed, error.what());
   }
 }
 

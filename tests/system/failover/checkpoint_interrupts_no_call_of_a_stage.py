@@ -8,7 +8,6 @@ Right: the cluster saves what `reference` prints. Seen: the end of each copy tha
 so other bytes are saved, and the run is done with a clean status. With --control the state is 1 MiB.
 """
 # Bug: 2200
-# Open: always
 import subprocess
 import sys
 

@@ -7,7 +7,6 @@ one of four, is left room for 16 more processes, and the node is killed.
 Right: the node goes to another machine. Seen: the run fails at once, since the node "crashed 3 times".
 With --control the stage aborts instead of throwing."""
 # Bug: 2201
-# Open: always
 import os
 import random
 import subprocess
