@@ -6,8 +6,11 @@
 
 **Cause.** Since the fix of [1681](1681-another-rate-forfeits-a-claim.md), any submission that finds a run under way keeps its `under_way_since`, even one that enlarges its claim. By the code a longer `--retain` does the same.
 
+**Fix.** A submission that raises what a run keeps, the lesser of `--rounds` and `--retain`, puts it last.
+
+**Cost.** It loses its place for the room that it had before, too. To rank only the increase as new would take two claims for one run.
+
 **Test.** `tests/system/disks/lengthened_recording_leaves_another_its_room.py`.
 
 **Found by** a tester of the core.
 
-**Open.**

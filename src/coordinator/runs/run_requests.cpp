@@ -72,6 +72,8 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   }
   Plan& plan = map.runs.at(named);
   const bool unchanged = keeps_its_schedule(request, plan);
+  const auto rounds_kept = [&] { return std::min(plan.options.rounds, plan.options.retain); };
+  const Round kept_before = rounds_kept();
   // Its feeds have kept to the schedule, so the graph must catch up with them.
   const bool keeps_its_origin =
       plan.state == RunState::failed_but_logging && plan.options.clock == request.options.clock;
@@ -98,7 +100,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   plan.submission = request.submission;
   if (plan.first_submitted_at == 0) plan.first_submitted_at = plan.submitted_at;
   plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
-  if (!goes_on) plan.under_way_since = plan.submitted_at;
+  if (!goes_on || rounds_kept() > kept_before) plan.under_way_since = plan.submitted_at;
   plan.retentions = {{plan.stamp_at(map.history.next()), plan.options.retain}};
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
   if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.

@@ -9,7 +9,6 @@ With --control `scan` is stopped before it is submitted again.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 2202
-# Open: always
 import os
 import shutil
 import subprocess
