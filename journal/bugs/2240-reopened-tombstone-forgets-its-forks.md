@@ -7,7 +7,9 @@ If the cluster has other runs, the name then goes to a version that has lost eve
 
 **Cause.** A tombstone lists its forks, but the index does not. The first recovery closes the tombstone while it takes in the other runs. `WorkingSet` opens it again from the index, so the disks get it without that list.
 
-**Fix.** None yet; it is open.
+**Fix.** The index's entry of a deleted run has that list.
+
+**Cost.** A field at the end of the entry.
 
 **Test.** `tests/system/recovery/fork_among_other_runs_outlasts_an_etcd_from_before_it.py`.
 

@@ -26,15 +26,20 @@ struct IndexEntry {
   std::uint32_t workers = 0;  // for a cluster of so many machines.
   Sequence checked_at = 0;
   Sequence scrubbed_at = 0;
+
+  std::map<RunId, Rival> rivals;  // Of a deleted run, which has no other record.
   TL_FIELDS(run, name, state, submitted_at, graph, is_original, leaves_a_fork, erased, digest, bytes, holders, sound,
-            workers, checked_at, scrubbed_at)
+            workers, checked_at, scrubbed_at, rivals)
   TL_EARLIER_FIELDS(run, name, state, submitted_at, graph, is_original, leaves_a_fork, digest, bytes, holders, sound,
                     workers, checked_at, scrubbed_at)
   bool operator==(const IndexEntry&) const = default;
 
   static IndexEntry of(const Plan& plan) {
-    return {plan.run,           plan.name,  plan.state, plan.submitted_at, plan.graph, plan.options.is_original(),
-            plan.leaves_a_fork, plan.erased};
+    IndexEntry entry{plan.run,           plan.name,  plan.state,
+                     plan.submitted_at,  plan.graph, plan.options.is_original(),
+                     plan.leaves_a_fork, plan.erased};
+    if (plan.state == RunState::deleted) entry.rivals = plan.as_host.rivals;
+    return entry;
   }
   static std::string key_of(const std::string& name) { return kIndexPrefix + name; }
   // A deleted run gives up its name, but stays listed for ever. No name has a dot.

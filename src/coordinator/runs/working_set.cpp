@@ -138,6 +138,7 @@ void WorkingSet::open(const IndexEntry& entry, Proposal& next) {
     next.runs[entry.run].submitted_at = entry.submitted_at;
     next.runs[entry.run].leaves_a_fork = entry.leaves_a_fork;
     next.runs[entry.run].erased = entry.erased;
+    next.runs[entry.run].as_host.rivals = entry.rivals;
     return;
   }
   Opening& opening = opening_.try_emplace(entry.run, store_, entry.run).first->second;

@@ -5,7 +5,6 @@ As in bug 1985, a run is deleted in a backup, the original disks bring it back, 
 But the cluster has other runs, which the first recovery takes in later. The run must be there once, and whole.
 Instead its name goes to a version without files, which has lost every round. With --control it is the only run."""
 # Bug: 2240
-# Open: always
 import os
 import sys
 
