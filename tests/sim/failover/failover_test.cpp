@@ -377,6 +377,21 @@ TEST_F(Failover, AnAgentRefusesAPlanThatTakesBackATrim) {
   EXPECT_THAT(complaint, HasSubstr("a plan that does not follow"));
 }
 
+TEST_F(Failover, ANodeKeepsToItsBoundsWhateverPeriodItIsToCutAt) {
+  start(3);
+  int forged = 0;
+  world.fabric().tamper = [&](Lane lane, Message& message) {
+    if (lane != Lane::control || message.type != Directive::kType) return;
+    auto directive = decode<Directive>(message.head);
+    for (auto& [run, orders] : directive.runs) {
+      for (CutDirective& cut : orders.cuts) cut.period = ~Round{0}, ++forged;
+    }
+    message.head = encode(directive);
+  };
+  EXPECT_NO_THROW(world.run_for(2s));
+  EXPECT_GT(forged, 0);
+}
+
 // As when an answer from an etcd that has since been restored arrives late.
 TEST_F(Failover, APatchIsNotAppliedToAnotherMapOfTheSameNumber) {
   start(4);
