@@ -15,12 +15,12 @@ from support.lab import T, copy, need, power_off, said, status, until
 from support.lab.guests import FRAME, GuestLab, frames
 
 
-def send(c, count):
+def send(c, first, count):
     c.procs["sender"].stdin.write(frames(c.fed, c.fed + count))
     c.procs["sender"].stdin.flush()
     c.fed += count
     need(until(lambda: f"acked {c.fed}" in (c.root / "sender.log").read_text(), 60), "not acknowledged")
-    need(until(lambda: (c.root / "reader.log").stat().st_size >= c.fed * FRAME, 60), "not saved")
+    need(until(lambda: (c.root / "reader.log").stat().st_size >= (c.fed - first) * FRAME, 60), "not saved")
     time.sleep(2)  # Until every member has them.
 
 
@@ -38,24 +38,28 @@ with GuestLab() as c:
     c.trim_past(0, "core", run="core")
     power_off(c, early)
     need(until(lambda: machines_of(c, "sky", "inputs") == machines_of(c, "core", "outputs") == late, 60), "no move")
-    c.start("sender", [T, "feed", *c.at, "--run", "sky", "dish", "--from", c.fed], stdin=subprocess.PIPE)
-    c.start("reader", [T, "read", *c.at, "--run", "core", "out", "--follow"], stderr=subprocess.DEVNULL)
-    send(c, 100)
+    first = c.fed
+    c.start("sender", [T, "feed", *c.at, "--run", "sky", "dish", "--from", first], stdin=subprocess.PIPE)
+    c.start("reader", [T, "read", *c.at, "--run", "core", "out", "--follow", "--from", first],
+            stderr=subprocess.DEVNULL)
+    send(c, first, 100)
     c.sig("etcd", signal.SIGSTOP)  # So that it has no note of the last rounds.
     for name in late:
         copy(c.root / name / "runs" / host, c.root / f"{name}.old")
-    send(c, 1000)
+    send(c, first, 1000)
     power_off(c)
     for name in late:
         copy(c.root / f"{name}.old", c.root / name / "runs" / host)
-    for path in [path for name in early for path in c.root.glob(f"{name}/runs/*/checkpoints/*")]:
-        path.unlink()
+    for name in early:
+        for path in [*c.root.glob(f"{name}/runs/*/checkpoints/*"), *c.root.glob(f"{name}/runs/*/stretches/*")]:
+            path.unlink()
     for name in ["etcd", *early]:
         c.start(name)
     need(until(lambda: c("seal", "dish", "--accept-loss", "--run", "sky").returncode == 0, 60), "seal")
     end = until(lambda: status(c, "sky"))["inputs"][0]["acked"]
     need(end < c.fed, "the feed was not cut short")
     c.must("feed", "dish", "--run", "sky", "--from", end, input=bytes(100 * FRAME))
+    time.sleep(5)  # A guest that could go on would have by now.
     for name in late:
         c.start(name)
     failure = until(lambda: (status(c, "core") or {}).get("failure"), 60)
