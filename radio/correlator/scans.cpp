@@ -9,6 +9,7 @@
 #include "radio/correlator/astrometry.hpp"
 #include "radio/correlator/remarks.hpp"
 #include "radio/correlator/table_file.hpp"
+#include "radio/correlator/time_remarks.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/stages/schedule.hpp"
 
@@ -131,6 +132,7 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
   };
   const auto meaning_of = [&](const Row& row) { return to_parameter({scan_in(row.with_titles(columns, 4))}); };
   std::set<Forms> forms;
+  std::vector<std::string> times;
   const auto remarks = for_each_row(text, path, {columns, ShortRows::allowed, meaning_of}, [&](const Row& written) {
     const Row row = written.with_titles(columns, 4);
     const std::vector<std::string> words = row.in_order(columns, 4);
@@ -138,12 +140,14 @@ std::vector<Scan> parse_schedule(const std::string& text, const std::string& pat
     insist(scans.empty() || divide_up(scans.back().from, clock.integration) < divide_up(scan.from, clock.integration),
            "begin each scan at least an integration after the last");
     scans.push_back(scan);
+    times.push_back(words[0]);
     if (scan.intent == Intent::idle) return;
     const std::vector<std::string> whole = with_whole_angles(Words(words).subspan(1));
     const bool is_whole = whole[2].find_first_not_of("+-0123456789") == std::string::npos;  // As good as -40:00:00.
     forms.insert({row.titles, form_of(whole[1]), is_whole ? Form::in_parts : form_of(whole[2])});
   });
   for (const Forms& each : forms) check_remarks(remarks, path, reading_of(columns, each));
+  check_time_remarks(remarks, path, times);
   insist(!scans.empty(), fmt::format("{} has no scans; write a line for each: {}", path, kScanForms));
   return scans;
 }

@@ -57,6 +57,17 @@ TEST(Remarks, OfASchedule) {
   expect(schedule, "+0 a 1.5rad -0.5rad\n", {}, {"time field ra(radian) dec(radian)"});
 }
 
+TEST(Remarks, OfTimes) {
+  expect(schedule, "2027-01-01T05:00:00 a 13.5 -20.5\n",
+         {"Time zone: AWST", "times are local, not UTC", "local time", "night 2; all times UTC+02:00", "times (CEST)"},
+         {"times in UTC", "times in UTC+0", "local time is UTC+2", "sunset at 19:00 local time", "offsets in minutes",
+          "times in SAST, converted to UTC", "time zone: SAST; times in UTC", "time test", "clock locked to GPS"});
+  expect(schedule, "2027-01-01T07:00+02 a 13.5 -20.5\n", {}, {"times in SAST"});
+  expect(schedule, "+30 a 13.5 -20.5\n", {"times are minutes after the start", "offsets from the start in min"},
+         {"offsets in seconds", "dwell time in minutes", "time in minutes: 90", "times in SAST"});
+  expect(schedule, "+0 a 13.5 -20.5\n", {}, {"offsets in minutes"});
+}
+
 TEST(Remarks, OfGains) {
   expect(gains, "a 3 0.5 1\n",
          {"antenna channel real imag", "antenna channel gain(dB) phase", "phases in radians", "ant freq gain phase"},

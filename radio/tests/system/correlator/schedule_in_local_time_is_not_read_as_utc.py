@@ -4,7 +4,6 @@
 A schedule's comment says that its times are local, or that its offsets are minutes. It must not be read as if they
 were UTC and seconds. With --control the comments say UTC and seconds."""
 # Bug: 2225
-# Open: always
 import sys
 
 from support.lab import START, Lab, ok, tl
