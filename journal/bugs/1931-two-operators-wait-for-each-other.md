@@ -8,7 +8,7 @@
 
 **Fix.** An antenna that has flags holds the pace no further back than the present of [1925](1925-one-antenna-puts-a-guest-off.md). A missing antenna gets one flag at once, so that other operators know it.
 
-**Cost.** Flags may get ahead of a live antenna that lags and has had flags itself.
+**Cost.** Flags may get ahead of a live antenna that lags and has had flags itself. That became [2220](2220-missing-antenna-is-flagged-too-far.md), whose fix has replaced this one.
 
 **Test.** `radio/tests/system/attendant/two_operators_stand_in_for_two_antennas.py`
 

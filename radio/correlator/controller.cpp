@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "client/present_round.hpp"
-
 namespace tidelock::radio {
 namespace {
 
@@ -39,6 +37,7 @@ void Controller::obey(const Order& order) {
 
 // A refused writer starts again only now, from where the other client is known to have got.
 void Controller::observe(Progress progress) {
+  count_new_flags(progress);
   progress_ = std::move(progress);
   follow_array();
   confirm_orders();
@@ -62,25 +61,33 @@ void Controller::advance() {
   }
 }
 
-Round Controller::sampled() const {
-  PresentRound present;
+// Only while it stands in for an antenna: earlier flags say nothing of what another operator is doing now.
+void Controller::count_new_flags(const Progress& next) {
+  if (missing_.empty()) return new_flags_.clear();
   for (const auto& [feed, acked] : progress_.acked) {
-    if (feed != correlator_.control) present.add_feed(acked, flagged(progress_, feed));
+    const Round before = flagged(progress_, feed);
+    const Round added = std::max(flagged(next, feed), before) - before;
+    const bool has_sampled = next.acked.contains(feed) && next.acked.at(feed) > acked + added;
+    new_flags_[feed] = has_sampled ? 0 : new_flags_[feed] + added;
   }
-  return present.get();
 }
 
-// One that has flags and lags may be missing for another operator, who would wait for this one in turn.
-Round Controller::pace() const {
-  const Round least = sampled();
-  std::optional<Round> slowest;
+// How far to flag an antenna that is missing from round `first`: as far as the slowest other. But one that is getting
+// only flags may be missing for another operator, who would wait for this one in turn. So each begins with one flag,
+// and leads the other by as many as it has seen that one get. An antenna that stands gives no such lead.
+Round Controller::pace(Round first) const {
+  constexpr double kMostLeadS = 5;
+  const Round most_lead = 1 + static_cast<Round>(kMostLeadS / correlator_.round_seconds());
+  Round slowest = kForever;
+  Round furthest = 0;
   for (const Input& input : correlator_.inputs) {
     const auto acked = progress_.acked.find(input.name);
     if (acked == progress_.acked.end() || missing_.contains(input.name)) continue;
-    const Round round = flagged(progress_, input.name) > 0 ? std::max(acked->second, least) : acked->second;
-    slowest = std::min(slowest.value_or(kForever), round);
+    const Round lead = new_flags_.contains(input.name) ? std::min(new_flags_.at(input.name), most_lead) : 0;
+    slowest = std::min(slowest, acked->second + lead);
+    furthest = std::max(furthest, acked->second);
   }
-  return slowest.value_or(progress_.filtered);
+  return slowest == kForever ? progress_.filtered : std::min(std::max(slowest, first + 1), furthest);
 }
 
 void Controller::follow_array() {
@@ -230,8 +237,7 @@ bool Controller::advance_stand_in(const std::string& antenna, StandIn& stand_in)
   if (!stand_in.writer) stand_in.writer = open_(antenna, stand_in.first = progress_.acked.at(antenna));
   FeedWriter& writer = *stand_in.writer;
   if (writer.refused_at()) return true;
-  const Round with_one_flag = std::min(stand_in.first + 1, sampled());  // By which other operators know it.
-  push_flags(writer, stand_in.back.value_or(std::max(pace(), with_one_flag)), correlator_);
+  push_flags(writer, stand_in.back.value_or(pace(stand_in.first)), correlator_);
   if (!stand_in.back || writer.acked() < std::max(writer.end(), *stand_in.back)) return true;
   say_(fmt::format("{0} is back from round {1}: feed it with --from {1}", antenna, writer.acked()));
   return false;

@@ -42,8 +42,8 @@ class Controller {
 
   enum class Sampling { not_yet_known, in_real_time, otherwise };
 
-  Round sampled() const;
-  Round pace() const;
+  void count_new_flags(const Progress& next);
+  Round pace(Round first) const;
   void follow_array();
   Sampling sampling() const;
   std::optional<Round> by_the_clock(Duration unix_time) const;
@@ -65,6 +65,7 @@ class Controller {
   Round first_carrier_ = 0;
   std::deque<Unconfirmed> unconfirmed_;
   std::map<std::string, StandIn> missing_;
+  std::map<std::string, Round> new_flags_;  // By feed: how many it has been seen to get since its last sample.
 };
 
 }  // namespace tidelock::radio

@@ -80,6 +80,26 @@ TEST_F(ControllerTest, AMissingAntennaIsFlaggedAsFarAsTheSlowestOther) {
   EXPECT_EQ(log("c").acked, 500U);
 }
 
+TEST_F(ControllerTest, AMissingAntennaLeadsAnotherOnlyByTheFlagsThatThatIsSeenToGet) {
+  const auto flagged_up_to = [&](Round b, Round flags) {
+    fill("a", 90000), fill("b", b);
+    for (int turn = 0; turn < 30; ++turn) {
+      feeds_.deliver();
+      Progress progress = feeds_.progress();
+      progress.flagged["b"] = flags;
+      controller_.observe(progress);
+      controller_.advance();
+    }
+    return log("c").acked;
+  };
+  flagged_up_to(300, 300);
+  type("missing c");
+  EXPECT_EQ(flagged_up_to(300, 300), 300);
+  EXPECT_EQ(flagged_up_to(310, 310), 320);
+  EXPECT_EQ(flagged_up_to(400, 315), 400);
+  EXPECT_EQ(flagged_up_to(10400, 10315), 15401);
+}
+
 TEST_F(ControllerTest, AnAntennaIsHandedBackOnlyOnceItsFlagsAreLogged) {
   fill("a", 50);
   fill("b", 50);

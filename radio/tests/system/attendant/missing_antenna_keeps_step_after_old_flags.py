@@ -5,7 +5,6 @@ Three antennas each lack their first round, which is flagged. One is given as `m
 files, one after the other. When it is back, its samples from where the slowest stands must still be taken.
 With --control no first round is flagged."""
 # Bug: 2220
-# Open: always
 import subprocess
 import sys
 import time

@@ -4,7 +4,6 @@
 All five antennas began late, and the time before is flagged. Then two die, and each is given as `missing` to an
 `operate` of its own. Their flags must keep up with the others. With --control the antennas began on time."""
 # Bug: 2221
-# Open: always
 import sys
 
 from support.lab import Lab, T, design, feed_status, need, ok, until
