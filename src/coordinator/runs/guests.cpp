@@ -157,8 +157,12 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
   if (ties.host == nullptr) return;
   const Plan& host = *ties.host;
   const Rounds span{plan.options.guest->cut(), plan.most_rounds};
+  // Rounds that a seal has cut off may be in a fork that turns out to have the same bytes.
+  const bool may_be_undone = !reports.all_plans_taken_in() || has_rival(plan, host, true);
   std::vector<Round> shown;
-  const auto read_of = [&](LogId feed) {
+  const auto read_of = [&](LogId feed) -> Round {
+    // A version from before the seal meets it anew. Its nodes are halted, and its outputs are judged below.
+    if (plan.unproven && may_be_undone) return 0;
     // A disk that has just brought such evidence may have the host's input too.
     if (!reports.all_plans_taken_in()) return progress.furthest[graph.log(feed).node];
     if (shown.empty()) shown = rounds_shown(plan, graph, shape, reports, progress);
@@ -167,9 +171,7 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
   bool is_astray =
       follow_ends(plan, graph, host, read_of, ties.next) || host.unexplained_switch() > plan.lender_stamp.sequence;
   for (const ForcedEnds& forced : plan.as_guest.forced) {
-    // Those rounds may be in a fork that turns out to have the same bytes.
-    if (reports.all_plans_taken_in() && !has_rival(plan, host, true))
-      is_astray |= has_output_beyond(plan, graph, host, forced);
+    if (!may_be_undone) is_astray |= has_output_beyond(plan, graph, host, forced);
   }
   follow_schedule(plan, host);
   for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {

@@ -149,6 +149,49 @@ TEST_F(AGuestsHost, WhoseForcedSealIsUndoneKeepsItsGuest) {
   expect_guest_to_go_on(600);
 }
 
+// Bug 2261. Since the seal the guest has read input but saved nothing, so its version from before takes its place.
+struct AGuestsOldVersionReturns : AGuestsHost {
+  void after_the_host_is_fed_again(char voice) {
+    while (id_of("pair") > id_of("sky") && !HasFailure()) {  // Versions are taken in by the order of their ids.
+      order(Verb::stop, "pair");
+      world.run_for(2s);
+      order(Verb::remove, "pair");
+      resume();
+    }
+    leave_on(late);
+    world.run_for(10s);
+    const Etcd::Image snapshot = world.etcd().snapshot();
+    feed_host({kCommon, 600}, 'a');
+    restart_with(snapshot, {"m2"});
+    leave_on(early);
+    seal_host_if_closed();
+    cluster.node_process(kMixer)->pause();
+    ASSERT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, voice)));
+    world.run_for(500ms);
+    const NodeStatus dish = status_of("pair").nodes[0];
+    ASSERT_GT(dish.report.round, kCommon);
+    ASSERT_EQ(status_of("pair").logs[kOutput].committed, kCommon + kDelay);
+    ASSERT_NE(cluster.map().machines[dish.machine].incarnation, cluster.map().coordinator.incarnation);
+    start_all();
+    const auto is_one_back = [&] { return std::ranges::count(cluster.map().machines, true, &Machine::up) > 3; };
+    ASSERT_TRUE(world.run_until(is_one_back, world.now() + 2s));
+    machine(dish.machine).computer().pause_all();  // So that its last report still tells of that round.
+    world.run_for(100ms);
+    machine(dish.machine).computer().resume_all();
+    meet();
+  }
+};
+
+TEST_F(AGuestsOldVersionReturns, AndGoesOnIfTheBytesAreTheSame) {
+  after_the_host_is_fed_again('a');
+  expect_guest_to_go_on(600);
+}
+
+TEST_F(AGuestsOldVersionReturns, AndFailsIfTheyDiffer) {
+  after_the_host_is_fed_again('b');
+  EXPECT_THAT(status_of("pair").failure, testing::HasSubstr("other input"));
+}
+
 TEST_F(AGuestsHost, ThatWasServedFromABackupAndLostNothingKeepsItsGuest) {
   cut_all_power();
   const Etcd::Image etcd = world.etcd().snapshot();
