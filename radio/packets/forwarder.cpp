@@ -72,7 +72,8 @@ Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
   // Only the head tells it which rounds to forget, so its hold fills if it is cut off from that.
   const bool is_filling = backlog_.is_half_full() && view_.loop().now() - found_at_ > kMostSilence;
-  if (client_->stands_by() && (is_filling || backlog_.lacks_dropped_samples())) return Warmth::cold;
+  if (client_->stands_by() && is_filling) return Warmth::cold;
+  if ((client_->stands_by() || has_others()) && backlog_.lacks_dropped_samples()) return Warmth::cold;
   if (!backlog_.is_unbroken() || backlog_.is_very_lossy()) return Warmth::cold;
   return backlog_.is_lossy() ? Warmth::lossy : Warmth::warm;
 }
