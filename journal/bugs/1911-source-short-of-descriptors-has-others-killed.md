@@ -27,3 +27,5 @@
 **Test.** `RealDisk.IsNotFullForWantOfADescriptor`. It replaces the first form of the script, which hit the moment only by chance: that failed in 2 runs of 3 before this fix, and in none of 8 after it.
 
 **Not done.** An agent with no descriptor at all cannot dial, and is taken for cut off. If all are so, the role of coordinator goes round. Their sources outlived a minute of that in 3 runs of 3, but nothing ensures it.
+
+**Open.** `tests/system/failover/agents_with_no_descriptor_keep_their_coordinator.py` shows a gap that is left.

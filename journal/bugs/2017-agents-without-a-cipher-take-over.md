@@ -17,3 +17,5 @@
 **Test.** `tests/system/security/agents_without_a_cipher_do_not_take_over.py`.
 
 **Found by** a tester of the fixes.
+
+**Open.** `tests/system/security/agents_without_a_cipher_do_not_take_a_stopped_cluster.py` shows a gap that is left.

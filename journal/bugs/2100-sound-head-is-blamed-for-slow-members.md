@@ -17,3 +17,5 @@
 **Test.** `tests/system/failover/sound_head_is_not_blamed_for_slow_members.py`.
 
 **Found by** a tester of the core's fixes.
+
+**Open.** `tests/system/failover/slow_members_give_way_to_idle_machines.py` shows a gap that is left.
