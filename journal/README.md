@@ -646,9 +646,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1389: `read` failed on a non-blocking pipe](bugs/1389-read-failed-on-a-non-blocking-pipe.md)
 - [1390: a telescope was put on another's site](bugs/1390-a-telescope-was-put-on-anothers-site.md)
 - [1391: `--sample-rate` took no exponent](bugs/1391-sample-rate-took-no-exponent.md)
-- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md)
+- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md) **(open)**
 - [1393: a weighted mean of very short integrations is low](bugs/1393-weighted-mean-is-low.md) **(open)**
-- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md)
+- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md) **(open)**
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
 - [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
 - [1403: A node reaps its stage's own children](bugs/1403-node-reaps-its-stages-children.md)
@@ -672,7 +672,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1444: A guest that begins late and ends before its first checkpoint cannot be exported](bugs/1444-short-guest-cannot-be-exported.md)
 - [1445: An ended replay's output is not computed again while its three machines are away](bugs/1445-replay-waits-for-absent-holders.md)
 - [1446: A guest cannot be pinned if its host has trimmed those rounds of a feed that the guest does not follow](bugs/1446-another-feed-bars-a-guests-pin.md)
-- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md)
+- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md) **(open)**
 - [1470: A VDIF thread that falls silent loses its last 64 frames](bugs/1470-silent-thread-loses-its-last-frames.md)
 - [1471: With `--until`, files out of order are lost with exit code 0](bugs/1471-until-hides-files-out-of-order.md)
 - [1472: A capture of half the rate is logged at the wrong times, with exit code 0](bugs/1472-capture-of-half-the-rate-succeeds.md)
@@ -761,7 +761,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1691: A recording that begins over a minute early is flagged while it is read slowly](bugs/1691-slow-early-recording-is-flagged.md)
 - [1692: When all pipes stall, a frame that was only overtaken is flagged](bugs/1692-stalled-pipe-loses-an-overtaken-frame.md)
 - [1693: Sound tables are refused for their tabs, or for a harmless comment](bugs/1693-sound-tables-are-refused.md)
-- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md)
+- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md) **(open)**
 - [1695: Python's `feed` pads a short frame in a deque, and acknowledges it](bugs/1695-python-pads-a-deque.md)
 - [1696: Two bad frame numbers cost the rest of a live second, or of a capture](bugs/1696-two-bad-frame-numbers-cost-sound-packets.md)
 - [1697: SIGTERM soon after a step back drops the sound packets since, with exit code 0](bugs/1697-sigterm-drops-packets-that-await-a-rival.md)
@@ -790,7 +790,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1912: A pool of threads that aborts on one short machine still fails the run](bugs/1912-thread-pool-aborts-on-a-short-machine.md)
 - [1920: A sound recording is flagged while its first second is read slowly](bugs/1920-slow-recordings-first-second-is-flagged.md)
 - [1921: A stream that marks the end of each second invalid is dropped whole](bugs/1921-blanked-stream-is-dropped.md)
-- [1922: A failure in the cluster makes `scan now` take effect in the past](bugs/1922-outage-backdates-scan-now.md)
+- [1922: A failure in the cluster makes `scan now` take effect in the past](bugs/1922-outage-backdates-scan-now.md) **(open)**
 - [1923: A file of gains puts the next scan off](bugs/1923-file-of-gains-puts-a-scan-off.md) **(open)**
 - [1924: A dump that is waiting overwrites another's finished files](bugs/1924-two-dumps-spoil-a-file.md)
 - [1925: One antenna's flags put a guest `--from now` off](bugs/1925-one-antenna-puts-a-guest-off.md)
@@ -814,7 +814,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1960: The first seconds of a new sample rate are logged at the old one](bugs/1960-first-seconds-of-a-new-rate-are-logged.md) **(open)**
 - [1961: A stream whose rate falls during the night is logged at the wrong times for good](bugs/1961-lower-rate-in-the-night-goes-unseen.md)
 - [1962: A packet that is overtaken by many across two files is flagged](bugs/1962-packet-far-overtaken-at-a-seam-is-flagged.md) **(open)**
-- [1963: A source with a wrong date stalls a run that was submitted after its start](bugs/1963-wrong-date-stalls-a-late-run.md) **(open)**
+- [1963: A source with a wrong date stalls a run that was submitted after its start](bugs/1963-wrong-date-stalls-a-late-run.md)
 - [1965: A feed that waits loses the sky](bugs/1965-feed-that-waits-loses-the-sky.md)
 - [1966: A run that waits keeps its port from a new run](bugs/1966-waiting-run-keeps-the-port.md)
 - [1970: A comment such as `# in feet` is ignored](bugs/1970-unit-with-no-subject-is-ignored.md)
@@ -828,14 +828,14 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1986: A replay that trimming has overtaken is accepted, and then fails](bugs/1986-overtaken-replay-is-accepted.md)
 - [1987: A sound machine is set aside for missing one that is silent](bugs/1987-sound-machine-blamed-for-a-silent-one.md)
 - [1988: Reports pile up in the kernel, and a log stays closed for minutes](bugs/1988-reports-pile-up-in-the-kernel.md)
-- [1989: A read waits for output that cannot be computed again](bugs/1989-read-waits-for-output-whose-input-is-lost.md) **(open)**
+- [1989: A read waits for output that cannot be computed again](bugs/1989-read-waits-for-output-whose-input-is-lost.md)
 - [2010: An idle run cannot be exported after a burst](bugs/2010-idle-run-cannot-be-exported.md)
 - [2011: An idle run cannot be audited after a burst](bugs/2011-idle-run-cannot-be-audited.md) **(open)**
 - [2012: Python's `feed` refuses a buffer of characters that has a zero](bugs/2012-python-refuses-a-buffer-with-zeros.md)
 - [2013: A stage that calls `freopen` on `stdout` crashes](bugs/2013-freopen-crashes-a-stage.md)
 - [2014: What a killed `ms` leaves on NFS makes the next one fail](bugs/2014-leftover-bars-ms-on-nfs.md)
-- [2015: A run fails when its machine dies, if the next three are short of memory](bugs/2015-three-small-machines-fail-a-running-run.md) **(open)**
-- [2016: After a fork, a feed that a guest does not read bars it](bugs/2016-another-feed-bars-a-guest-of-shared-rounds.md) **(open)**
+- [2015: A run fails when its machine dies, if the next three are short of memory](bugs/2015-three-small-machines-fail-a-running-run.md)
+- [2016: After a fork, a feed that a guest does not read bars it](bugs/2016-another-feed-bars-a-guest-of-shared-rounds.md)
 - [2017: Two agents with --no-encrypt take over a cluster that encrypts](bugs/2017-agents-without-a-cipher-take-over.md) **(open)**
 - [2018: `--help` and `--version` print nothing on a full pipe that does not block](bugs/2018-help-is-lost-on-a-full-pipe.md)
 - [2030: A receiver logs the spool of another station](bugs/2030-spool-of-another-station.md)
@@ -853,14 +853,41 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2060: A sound table is refused for a comment about something that is in no column](bugs/2060-unit-of-something-else-refuses-a-table.md)
 - [2061: After an earlier outage, one silent antenna cuts a guest `--to now` short](bugs/2061-old-flags-cut-a-guest-short.md)
 - [2062: In a recording of under ten minutes ago, `scan now` is put off to the clock's time](bugs/2062-scan-now-in-a-fresh-recording.md)
-- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md)
+- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md) **(open)**
 - [2064: A recording that lacks the end of each second is refused whole](bugs/2064-recording-without-each-seconds-end-is-refused.md)
-- [2065: A digitiser of 4 bits that saturates at -7 and +7 loses 7% of the flux](bugs/2065-clipping-at-7-costs-flux.md) **(open)**
-- [2066: The beam of a guest that begins near round 0 lacks the start of its span](bugs/2066-early-guests-beam-lacks-its-start.md) **(open)**
+- [2065: A digitiser of 4 bits that saturates at -7 and +7 loses 7% of the flux](bugs/2065-clipping-at-7-costs-flux.md)
+- [2066: The beam of a guest that begins near round 0 lacks the start of its span](bugs/2066-early-guests-beam-lacks-its-start.md)
 - [2067: A comment such as `# positions in feet (accuracy 0.1)` is ignored](bugs/2067-a-word-nearby-hides-a-unit.md)
-- [2080: Two sides of a partition depose each other for ever](bugs/2080-two-sides-depose-each-other.md) **(open)**
-- [2081: A coordinator that hears both sides keeps the lone rack at work](bugs/2081-lone-rack-is-kept-at-work.md) **(open)**
-- [2082: A disk that fills during a partition keeps a sound machine aside](bugs/2082-disk-fills-in-a-partition.md) **(open)**
-- [2083: An orderly shutdown drops a plugin's fingerprints](bugs/2083-shutdown-drops-fingerprints.md) **(open)**
+- [2080: Two sides of a partition depose each other for ever](bugs/2080-two-sides-depose-each-other.md)
+- [2081: A coordinator that hears both sides keeps the lone rack at work](bugs/2081-lone-rack-is-kept-at-work.md)
+- [2082: A disk that fills during a partition keeps a sound machine aside](bugs/2082-disk-fills-in-a-partition.md)
+- [2083: An orderly shutdown drops a plugin's fingerprints](bugs/2083-shutdown-drops-fingerprints.md)
 - [2084: A replay replaces saved rounds whose sound copy is only away](bugs/2084-replay-vouches-for-itself.md)
 - [2100: A sound head is set aside when the other members receive slowly](bugs/2100-sound-head-is-blamed-for-slow-members.md) **(open)**
+- [2200: A checkpoint's signal interrupts a stage's poll(), and other bytes are saved](bugs/2200-checkpoint-interrupts-a-stages-call.md)
+- [2201: A stage that throws when a thread cannot start still fails the run](bugs/2201-stage-that-throws-on-a-short-machine-fails-the-run.md)
+- [2202: A recording that is lengthened takes the room that another has claimed](bugs/2202-lengthened-recording-takes-anothers-room.md)
+- [2203: A replay's whole records replace saved rounds whose sound copy is only away](bugs/2203-replays-records-vouch-for-it.md) **(open)**
+- [2204: A guest stands on a machine that loses only large packets](bugs/2204-guest-stays-where-large-packets-are-lost.md) **(open)**
+- [2205: Trimming stops under a clean status if a machine loses only large packets](bugs/2205-trimming-stops-where-large-packets-are-lost.md) **(open)**
+- [2220: After any flag, a `missing` antenna is flagged as far as the furthest antenna](bugs/2220-missing-antenna-is-flagged-too-far.md)
+- [2221: After an earlier outage, two `operate` commands still wait for each other](bugs/2221-two-operators-wait-after-an-outage.md)
+- [2222: A drain gives up the spool of a stopped run](bugs/2222-drain-gives-up-a-stopped-runs-spool.md) **(open)**
+- [2223: A receiver that cannot start is not replaced while its feed waits](bugs/2223-failing-stand-in-is-not-replaced.md) **(open)**
+- [2224: A change of command restarts both receivers of a waiting feed together](bugs/2224-waiting-feeds-receivers-restart-together.md) **(open)**
+- [2225: A schedule whose comment says that its times are local is read as UTC](bugs/2225-schedule-in-local-time-passes-for-utc.md)
+- [2226: After a change of command, what a waiting feed's second receiver keeps is lost](bugs/2226-change-of-command-loses-a-second-spool.md) **(open)**
+- [2240: Among other runs, an etcd from before a fork still brings its run back empty](bugs/2240-reopened-tombstone-forgets-its-forks.md)
+- [2241: A guest takes its host for deleted, though that is back](bugs/2241-guest-misses-a-host-that-is-back.md) **(open)**
+- [2242: A command's text fails on a full socket that does not block](bugs/2242-text-fails-on-a-non-blocking-socket.md) **(open)**
+- [2243: A slightly higher rate passes if the packets are out of order](bugs/2243-reordered-capture-of-a-higher-rate-passes.md) **(open)**
+- [2244: A stage that calls `freopen` on `stderr` crashes](bugs/2244-freopen-on-stderr-crashes.md) **(open)**
+- [2260: A head that was deaf for most of a wait flags what its standby has](bugs/2260-second-outage-of-a-wait-is-flagged-at-once.md)
+- [2261: A guest fails for good if disks return just after a forced seal](bugs/2261-guests-old-version-meets-a-seal-anew.md)
+- [2300: A clock that is an hour early cannot be told from a recording that begins so](bugs/2300-hour-early-source-or-recording.md) **(open)**
+- [2301: A rehearsal's recording that begins over 25 minutes early is flagged](bugs/2301-early-rehearsal-is-flagged.md)
+- [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md)
+- [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md) **(open)**
+- [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
+- [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
+- [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)

@@ -13,4 +13,3 @@
 **Test.** `tests/system/failover/checkpoint_interrupts_no_call_of_a_stage.py`.
 
 **Found by** a tester of the core.
-

@@ -13,4 +13,3 @@
 **Test.** `tests/system/failover/stage_that_reports_a_failed_thread_leaves_a_short_machine.py`.
 
 **Found by** a tester of the core.
-

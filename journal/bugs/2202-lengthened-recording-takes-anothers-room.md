@@ -13,4 +13,3 @@
 **Test.** `tests/system/disks/lengthened_recording_leaves_another_its_room.py`.
 
 **Found by** a tester of the core.
-
