@@ -886,8 +886,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2261: A guest fails for good if disks return just after a forced seal](bugs/2261-guests-old-version-meets-a-seal-anew.md)
 - [2300: A clock that is an hour early cannot be told from a recording that begins so](bugs/2300-hour-early-source-or-recording.md) **(open)**
 - [2301: A rehearsal's recording that begins over 25 minutes early is flagged](bugs/2301-early-rehearsal-is-flagged.md)
-- [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md)
-- [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md) **(open)**
+- [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md) **(open)**
 - [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
 - [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)

@@ -37,9 +37,8 @@ The first version took the end of the files that it had found for the log's end,
 
 ## What it does not cover
 
-- No new place is chosen without etcd, or with only one machine up. An antenna whose head and standby are both off is then not heard.
+- A receiver needs the plan to start. If none is left running, nothing listens until etcd answers, and until `recover` if that is needed. Nor is a new place chosen with only one machine up.
 - A spool is one copy, or two with a standby. Its last second dies with its receiver, and all that waits does if that is under half the hold.
 - If the feed opens while the only machine with those samples is down, they are flagged after 10 s: an open feed cannot wait for it without end.
 - A run that never takes input again, as after some forced seals, never logs its spool.
-
-These are bug [2303](../bugs/2303-samples-that-wait-can-be-lost.md). Two more have been mended: [no receiver started without etcd](../bugs/2302-no-receiver-starts-without-etcd.md), and [a head that overflowed flagged what its standby had](../bugs/2304-head-that-overflowed-takes-the-feed-back.md).
+- What overflows at a head whose disk is full is flagged, even if the standby has had room for it.

@@ -7,7 +7,6 @@
 #include "core/codec.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/last_status.hpp"
-#include "linux/disk/stored_run.hpp"
 #include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
 #include "radio/cli/spool_folder.hpp"
@@ -19,7 +18,6 @@ namespace tidelock::cli {
 namespace {
 
 constexpr Duration kEndPatience = 500ms;  // Packets wait in the kernel meanwhile.
-constexpr Duration kPlanPatience = 1s;    // The same.
 
 struct Options {
   ClusterOptions cluster;
@@ -81,37 +79,20 @@ bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
   }
 }
 
-bool has_plan(const ClusterView& view) { return view.is_current() && view.plan().has_started(); }
-
-// The sky does not wait for etcd. If that has no plan for a live source, it begins by the one in its agent's folder.
-std::optional<StoredRun> await_plan_or_take_stored(ClientSession& session, const Options& options) {
-  const SourceEnvironment* source = SourceEnvironment::of_this_process();
-  const ClusterLocation& cluster = options.cluster;
-  const bool is_for_own_feed = source != nullptr && cluster.etcd.urls.empty() && cluster.dir.empty() &&
-                               (options.node.empty() || options.node == source->job.feeds.at(0));
-  if (!is_for_own_feed || !options.packets.pcap.empty()) return std::nullopt;
-  if (session.run_until([&] { return has_plan(session.view()); }, kPlanPatience)) return std::nullopt;
-  std::optional<StoredRun> stored = StoredRun::in(source->folder, source->job.run);
-  if (!stored || !is_logging(stored->plan.state) ||
-      (!cluster.run.name.empty() && cluster.run.name != stored->plan.name))
-    return std::nullopt;
-  session.view().expect_logs(stored->plan.logs.size());
-  return stored;
-}
-
 // However long there has been no receiver, the wall clock can vouch for the first packets. Their stamps agree with
 // UTC, with the time at which the run was submitted, or with that at which the log's last rounds began to be written.
-void expect_stream(radio::Sequencer& sequencer, Loop& loop, const Plan& plan, LogId log, Round from,
+void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId log, Round from,
                    const radio::VdifOptions& stream, double bytes_per_s) {
-  const LogLayout& layout = plan.logs[log];
-  const Duration now = loop.unix_time();
+  const LogLayout& layout = view.plan().logs[log];
+  const Duration now = view.loop().unix_time();
   const auto expect = [&](Round round, double unix_s) {
     const double age_s = to_seconds(now) - unix_s;
     const double logged_s = static_cast<double>(from - std::min(from, round)) * layout.frame_bytes / bytes_per_s;
     if (age_s < 0 || age_s - logged_s > radio::kLongestOutageSeconds) return;
-    sequencer.expect(radio::position_of_round(round, layout.frame_bytes), loop.now() - from_seconds(age_s));
+    sequencer.expect(radio::position_of_round(round, layout.frame_bytes), view.loop().now() - from_seconds(age_s));
   };
   const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
+  const Plan& plan = view.plan();
   const double submitted_s = seconds(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
   if (stream.start) expect(0, static_cast<double>(*stream.start));
   if (from > 0) expect(0, submitted_s), expect(0, seconds(plan.submitted_at));
@@ -121,9 +102,10 @@ void expect_stream(radio::Sequencer& sequencer, Loop& loop, const Plan& plan, Lo
 }
 
 // For a log that does not say where it ends: how far it would have got by now.
-Round furthest_end(Loop& loop, const LogLayout& layout, double bytes_per_s) {
+Round furthest_end(const ClusterView& view, LogId log, double bytes_per_s) {
+  const LogLayout& layout = view.plan().logs[log];
   if (layout.tail.state == TailState::idle || layout.tail.opened.at == 0) return layout.tail.first;
-  const double open_s = to_seconds(loop.unix_time()) - static_cast<double>(layout.tail.opened.at) / 1e6;
+  const double open_s = to_seconds(view.loop().unix_time()) - static_cast<double>(layout.tail.opened.at) / 1e6;
   return layout.tail.first + 1 + static_cast<Round>(std::max(0.0, open_s) * bytes_per_s / layout.frame_bytes);
 }
 
@@ -175,12 +157,9 @@ int receive(const Options& options) {
   if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets, true);
-  const std::optional<StoredRun> stored = await_plan_or_take_stored(session, options);
-  const Plan& first_plan = stored ? stored->plan : session.view().plan();
-  const LogId log = stored ? first_plan.find_log(SourceEnvironment::of_this_process()->job.feeds.at(0), true)
-                           : session.await_feed(options.node);
-  const std::size_t frame_bytes = first_plan.logs[log].frame_bytes;
-  const Graph graph = stored ? stored->graph : session.graph();
+  const LogId log = session.await_feed(options.node);
+  const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
+  const Graph graph = session.graph();
 
   // A cluster in a folder is given as long to come back as the samples can be held.
   Time alive_at = session.loop().now();
@@ -196,26 +175,23 @@ int receive(const Options& options) {
     }
   };
   std::optional<Round> from;
-  std::optional<radio::EndFinder> finder;
-  if (!stored) finder.emplace(session.view(), log).find([&](Round end) { from = from.value_or(end); });
+  radio::EndFinder finder(session.view(), log);
+  finder.find([&](Round end) { from = from.value_or(end); });
   // The sky does not wait for a log that is closed.
   const bool lacks_end =
-      stored || (options.packets.pcap.empty() && !session.run_until([&] { return from.has_value(); }, kEndPatience));
-  if (lacks_end) from = first_plan.logs[log].tail.first;
+      options.packets.pcap.empty() && !session.run_until([&] { return from.has_value(); }, kEndPatience);
+  if (lacks_end) from = session.view().plan().logs[log].tail.first;
   run_until([&] { return from.has_value(); }, [] {});
-  if (!from || !first_plan.under_way()) throw Failure("the run has ended");
+  if (!from || !session.view().plan().under_way()) throw Failure("the run has ended");
 
   const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
   const radio::VdifOptions stream = options.packets.vdif.resolve(graph, *from, frame_bytes);
   std::optional<SpoolFolder> folder;
   std::optional<radio::Spool> spool;
-  const auto expect_by = [&](const Plan& plan) {
-    const Round end = lacks_end ? furthest_end(session.loop(), plan.logs[log], receiver->bytes_per_s()) : *from;
-    expect_stream(receiver->sequencer(), session.loop(), plan, log, end, stream, receiver->bytes_per_s());
-  };
   if (options.packets.pcap.empty()) {
-    expect_by(first_plan);
-    folder.emplace(session.loop(), first_plan.run, log, stored || session.view().sender_of(log).token != 0);
+    const Round end = lacks_end ? furthest_end(session.view(), log, receiver->bytes_per_s()) : *from;
+    expect_stream(receiver->sequencer(), session.view(), log, end, stream, receiver->bytes_per_s());
+    folder.emplace(session.loop(), session.view().plan().run, log, session.view().sender_of(log).token != 0);
     spool.emplace(*folder, receiver->backlog(), receiver->sequence(),
                   meaning_of(options.packets, stream, receiver->bytes_per_s()));
     if (receiver->backlog().away_bytes() > 0)
@@ -227,23 +203,6 @@ int receive(const Options& options) {
     const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
     if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
   });
-  std::string trouble;
-  std::size_t spooled_bytes = 0;
-  const auto tend_spool = [&] {
-    if (!spool) return;
-    spool->tick(session.loop().now());
-    const std::size_t away_bytes = receiver->backlog().away_bytes();
-    if (std::exchange(spooled_bytes, away_bytes) < away_bytes) alive_at = session.loop().now();
-    if (trouble != spool->trouble() && !(trouble = spool->trouble()).empty()) fmt::print(stderr, "{}\n", trouble);
-  };
-  if (stored) {
-    intake.start(session.loop(), *receiver);
-    fmt::print(stderr, "etcd has not given the run's plan; the samples are kept until it does\n");
-    const Ticker spooler(session.loop(), 4ms, tend_spool);
-    while (!session.run_until([&] { return has_plan(session.view()); }, 1s)) intake.report_trouble();
-    session.await_feed(options.node);
-    expect_by(session.view().plan());
-  }
   const bool is_attended = radio::Correlator::is_in(graph) && radio::Correlator::in(graph).flag_silent_s > 0;
   radio::Forwarder forwarder(session.view(), log, *receiver, is_attended);
   if (lacks_end) {
@@ -252,7 +211,15 @@ int receive(const Options& options) {
       if (end >= stream.until.value_or(kForever)) receiver->backlog().flag_up_to(receiver->sequence().end);
     });
   }
-  forwarder.on_scanned = tend_spool;
+  std::string trouble;
+  std::size_t spooled_bytes = 0;
+  forwarder.on_scanned = [&] {
+    if (!spool) return;
+    spool->tick(session.loop().now());
+    const std::size_t away_bytes = receiver->backlog().away_bytes();
+    if (std::exchange(spooled_bytes, away_bytes) < away_bytes) alive_at = session.loop().now();
+    if (trouble != spool->trouble() && !(trouble = spool->trouble()).empty()) fmt::print(stderr, "{}\n", trouble);
+  };
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
   const bool reads_capture = !options.packets.pcap.empty();
@@ -273,7 +240,7 @@ int receive(const Options& options) {
     intake.pause_while([&] { return comparer.is_full(); });
     intake.leave_open_below(session.view().plan().options.rounds);
   }
-  if (!stored) intake.start(session.loop(), *receiver);
+  intake.start(session.loop(), *receiver);
   const auto is_all_logged = [&] {
     return intake.ended() && forwarder.acked() >= receiver->backlog().ready() && comparer.is_idle();
   };

@@ -63,7 +63,6 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
 
 void Agent::join(DiskId disk) {
   self_.disk = disk;
-  interim_.emplace(context_.loop, context_.disk, context_.host, self_, receivers_);
   plans_.emplace(context_.loop, context_.disk, disk, map(), graphs_).on_saved = [this](const Plan& plan, bool durable) {
     RunShare* share = share_of(plan.run);
     if (share != nullptr && share->plan().fenced_at == plan.fenced_at) share->note_saved(plan, durable);
@@ -116,11 +115,6 @@ void Agent::on_new_map(bool afresh) {
     if (ends(share)) receivers_[share.first] = share.second.sources().release_receivers();
   }
   std::erase_if(shares_, ends);
-  if (map().phase == Phase::normal) {
-    interim_.reset();
-  } else if (!interim_) {
-    interim_.emplace(context_.loop, context_.disk, context_.host, self_, receivers_);
-  }
   std::erase_if(receivers_, [&](const auto& entry) {
     const Plan* plan = map().find(entry.first);
     return map().phase == Phase::normal && (plan == nullptr || !plan->under_way());

@@ -7,7 +7,6 @@
 #include "agent/session/coordinator_session.hpp"
 #include "agent/session/detours.hpp"
 #include "agent/session/prober.hpp"
-#include "agent/sources/interim_receivers.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/store_bypass.hpp"
 #include "coordinator/coordinator.hpp"
@@ -75,7 +74,6 @@ class Agent {
   std::map<RunId, RunShare> shares_;
   ClosedRuns closed_;
   std::map<RunId, Sources::Jobs> receivers_;  // Of runs that await a recovery, and so have no share.
-  std::optional<InterimReceivers> interim_;
   RunRouter log_lane_;
   RunRouter checkpoint_lane_;
   RunId scrubbed_last_ = 0;

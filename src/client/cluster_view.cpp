@@ -51,13 +51,13 @@ ClusterView::~ClusterView() = default;
 
 // Each log has a client, so together they ask about 50 times a second. Those that began together drift apart.
 Duration ClusterView::resting_period() const {
-  const Duration period = std::max<Duration>(kRestingPeriod, kRestingPeriodPerLog * logs());
+  const Duration period = std::max<Duration>(kRestingPeriod, kRestingPeriodPerLog * plan_.logs.size());
   return period * 3 / 4 + Duration(loop_.random() % (period / 2).count());
 }
 
 // And 2,000 times a second if all are held up at once, as when every disk is saturated.
 Duration ClusterView::hurried_period() const {
-  return std::max<Duration>(kHurriedPeriod, kHurriedPeriodPerLog * logs());
+  return std::max<Duration>(kHurriedPeriod, kHurriedPeriodPerLog * plan_.logs.size());
 }
 
 void ClusterView::choose(RunChoice choice) {

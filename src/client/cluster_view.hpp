@@ -49,8 +49,6 @@ class ClusterView {
 
   // Before any plan is in use.
   void choose(RunChoice choice);
-  // Until it has a plan, it asks as seldom as with one of so many logs.
-  void expect_logs(std::size_t count) { expected_logs_ = count; }
   // Call while held up. If the run has been closed, this has it opened.
   void hurry();
   // Call while a new plan is due at any moment. Few clients do at once, so it asks more often in a large run.
@@ -61,7 +59,6 @@ class ClusterView {
   void wake_feed(LogId log);
 
  private:
-  std::size_t logs() const { return plan_.logs.empty() ? expected_logs_ : plan_.logs.size(); }
   Duration resting_period() const;
   Duration hurried_period() const;
   void poll_after(Duration period);
@@ -92,7 +89,6 @@ class ClusterView {
   std::optional<PlanLoader> loader_;
   RecordHash digest_;  // Of the plan.
   Plan plan_;
-  std::size_t expected_logs_ = 0;
   std::map<LogId, Round> told_;  // By its readers and writers.
   std::map<LogId, Round> told_at_poll_;
   // Before etcd was last seen to have this plan. So none of it comes from an epoch that the plan does not name.

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/sources/source_orders.hpp"
+#include <sstream>
+
 #include "cluster/live_receiver.hpp"
 #include "cluster/live_run.hpp"
 
@@ -19,6 +20,14 @@ constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby tha
 constexpr Duration kLately = 3s;
 constexpr Duration kLongestLinger = 30s;  // For a new command to say that it is warm, and for an old one that is idle.
 
+// Says whether the command has that placeholder.
+bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
+  bool found = false;
+  for (std::size_t at = 0; (at = command.find(placeholder, at)) != std::string::npos; at += value.size(), found = true)
+    command.replace(at, placeholder.size(), value);
+  return found;
+}
+
 }  // namespace
 
 Sources::Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age)
@@ -27,9 +36,22 @@ Sources::Sources(LogAccess access, Host& host, const Plan& plan, LogService& log
 }
 
 void Sources::find_spools() {
-  spools_ = newest_spools(host_, plan_.run);
+  spools_.clear();
   unclaimed_spools_.clear();
-  for (const auto& [feed, number] : spools_) unclaimed_spools_.insert(feed);
+  std::vector<std::string> names = host_.list_spools(run_folder(plan_.run) + "/spools");
+  std::ranges::sort(names, std::greater{});
+  for (const std::string& name : names) {
+    LogId feed = 0;
+    char dash = 0;
+    std::uint64_t number = 0;
+    if (!(std::istringstream(name) >> feed >> dash >> number)) continue;
+    if (!spools_.emplace(feed, number).second) host_.remove_spool(spool_path(feed, number));
+    unclaimed_spools_.insert(feed);
+  }
+}
+
+std::string Sources::spool_path(LogId feed, std::uint64_t number) const {
+  return fmt::format("{}/spools/{}-{}", run_folder(plan_.run), feed, number);
 }
 
 // The plan keeps a place for every source that may have what the log lacks. A run that was stopped may be resumed.
@@ -40,7 +62,7 @@ void Sources::drop_spools() {
     const bool goes_on_elsewhere = is_logging(plan_.state) && plan_.logs[feed].tail.state == TailState::open &&
                                    !is_head(feed) && !plan_.stands_by(access_.self, feed);
     if (!goes_on_elsewhere && plan_.state != RunState::done) return false;
-    host_.remove_spool(spool_path(plan_.run, feed, number));
+    host_.remove_spool(spool_path(feed, number));
     unclaimed_spools_.erase(feed);
     return true;
   });
@@ -191,7 +213,6 @@ void Sources::adopt(Jobs receivers) {
   for (auto& [job, state] : jobs_) {
     logs_.admit_source(job.feeds.front(), state.token);
     state.supply = {.began_at = access_.loop.now()};
-    state.heard_at = access_.loop.now();  // Nobody has listened to it meanwhile.
     if (state.spool != 0) spools_[job.feeds.front()] = state.spool;
     unclaimed_spools_.erase(job.feeds.front());
   }
@@ -242,10 +263,15 @@ void Sources::look() {
 }
 
 void Sources::start(const Job& job, State& state) {
-  state.token = access_.loop.random() | 1;
-  for (const LogId feed : job.feeds) logs_.admit_source(feed, state.token);
+  const Machine& self = plan_.machines[access_.self];
+  SourceJob order{job.command, plan_.run, {}, self.name, access_.loop.random() | 1, self.address, self.incarnation};
+  for (const LogId feed : job.feeds) {
+    logs_.admit_source(feed, order.token);
+    order.feeds.push_back(plan_.logs[feed].name);
+  }
   const LogId feed = job.feeds.front();
   state.first = logs_.head(feed) != nullptr ? logs_.head(feed)->end() : plan_.logs[feed].tail.first;
+  state.token = order.token;
   state.started_at = state.untried_since = state.heard_at = access_.loop.now();
   state.has_stood_by = !is_head(feed);
   state.has_supplied = false;
@@ -253,10 +279,12 @@ void Sources::start(const Job& job, State& state) {
   state.reached.reset();
   state.pace = {};
   if (plan_.options.sources.contains(feed)) {
-    state.spool = spools_.try_emplace(feed, new_spool_number(access_.loop)).first->second;
+    state.spool = spools_.try_emplace(feed, std::max<Duration>(access_.loop.unix_time(), 1us) / 1us).first->second;
     state.inherits_spool = unclaimed_spools_.erase(feed) > 0;
   }
-  SourceJob order = order_for(job.command, plan_, job.feeds, plan_.machines[access_.self], state.token, state.spool);
+  order.spool = spool_path(feed, state.spool);
+  fill_in(order.command, "{node}", order.feeds.front());
+  fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
   const Round printed_from = fill_in(order.command, "{from}", std::to_string(state.first)) ? state.first : 0;
   try {

@@ -92,6 +92,7 @@ class Sources {
   bool awaits_predecessor(const Job& job) const;
   bool is_only_kept(LogId feed) const;
   bool may_start(const Job& job, const State& state) const;
+  std::string spool_path(LogId feed, std::uint64_t number) const;
   void find_spools();
   void drop_spools();
   void drop_outdated();

@@ -99,7 +99,7 @@ std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
 }
 
 std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
-  SourceEnvironment environment{etcd_, key_file_, job, folder_};
+  SourceEnvironment environment{etcd_, key_file_, job};
   environment.job.spool = folder_ / job.spool;
   return std::make_unique<ChildSource>(loop_, std::move(environment), dying_sources_);
 }

@@ -11,7 +11,7 @@ namespace tidelock {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdAccess, urls, ca_file, cert_file, cert_key_file, login_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceJob, run, feeds, machine, token, address, incarnation, spool)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEnvironment, etcd, key_file, job, folder, room_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEnvironment, etcd, key_file, job, room_file)
 
 namespace {
 

@@ -29,7 +29,6 @@ struct SourceEnvironment {
   EtcdAccess etcd;
   std::string key_file;
   SourceJob job;          // Without its command.
-  std::string folder;     // The agent's.
   std::string room_file;  // In the agent's memory.
 
   // What its spool must leave free just now, by the account of the disk's room. Throws Failure.
