@@ -46,7 +46,8 @@ struct RunOptions {
   SourcesByFeed sources;
   bool fixed_heads = false;  // Senders do not draw them.
   std::optional<Guest> guest;
-  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads, guest)
+  std::optional<std::uint32_t> bridge_s;  // For how long its receivers have room to wait, unless the cluster chooses.
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads, guest, bridge_s)
   bool operator==(const RunOptions&) const = default;
 
   // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
@@ -163,13 +164,15 @@ struct Plan : Directory {
   std::uint64_t stopped_at = 0;                         // The number of the last such order, even if it had ended.
   std::uint64_t under_way_since = 0;                    // The number of the submission that began or resumed it.
   std::uint64_t idle_orders = 0;                        // How many have found nothing to do.
+  // By feed that has a receiver: the machines that may have samples which its log lacks.
+  std::map<LogId, std::map<MachineId, Listing>> listed;
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
             source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest,
-            former_sources, stopped_at, under_way_since, idle_orders)
+            former_sources, stopped_at, under_way_since, idle_orders, listed)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

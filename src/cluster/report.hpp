@@ -6,6 +6,7 @@
 #include "checkpoint/stretch_store.hpp"
 #include "cluster/node_report.hpp"
 #include "cluster/plan_file.hpp"
+#include "cluster/receiver_report.hpp"
 #include "cluster/shown_counts.hpp"
 #include "cluster/source_report.hpp"
 #include "core/lag.hpp"
@@ -60,10 +61,11 @@ struct RunReport {
   std::vector<Generation> sound_cells;  // In which those began that can go on.
   bool lacks_processes = false;
   std::map<LogId, Rounds> unrecorded;  // A cell broke, since it could check these against nothing.
+  std::vector<ReceiverReport> receivers;
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded)
+            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded, receivers)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

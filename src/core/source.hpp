@@ -9,15 +9,27 @@
 
 namespace tidelock {
 
-// What the cluster starts beside a feed's head, to supply it. See agent/sources/sources.hpp.
+enum class SourceKind : std::uint8_t {
+  command,   // Runs beside the head, and prints frames or sends them. It can wait.
+  receiver,  // Keeps a stream that cannot wait on each listed machine, and the head pulls it. See core/streams.hpp.
+};
+
+// What the cluster starts to supply a feed. See agent/sources/sources.hpp.
 struct Source {
   std::string command;
-  bool standby = false;  // A second one is kept running where the head would go next.
-  TL_FIELDS(command, standby)
+  bool standby = false;  // Of a receiver: a second machine can hear the same stream, and so is made to listen.
+  SourceKind kind = SourceKind::command;
+  TL_FIELDS(command, standby, kind)
   bool operator==(const Source&) const = default;
 };
 
 using SourcesByFeed = std::map<LogId, Source>;
+
+// What a machine that is listed for a feed does with its stream.
+enum class Listing : std::uint8_t {
+  listening,  // It runs a receiver.
+  closing,    // It runs none, and is listed for the samples that it may still have.
+};
 
 // By a source's own word: whether it could take over without a loss.
 enum class Warmth : std::uint8_t {

@@ -4,6 +4,7 @@
 #include "checkpoint/snapshot.hpp"
 #include "core/loop.hpp"
 #include "core/source.hpp"
+#include "core/streams.hpp"
 #include "node/assignment.hpp"
 
 namespace tidelock {
@@ -80,6 +81,7 @@ class Host {
   // Sources write these themselves. The first gives the names of those in that folder, and blocks.
   virtual std::vector<std::string> list_spools(const std::string& /*folder*/) { return {}; }
   virtual void remove_spool(const std::string& /*path*/) {}
+  virtual Streams* streams() { return nullptr; }
   virtual bool can_start_a_process() { return true; }  // As of the last few seconds.
   virtual void start_relay(RelayJob job) = 0;
   // What the histories of one run's links may take, for all the agents of this computer together.
