@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "core/buffer.hpp"
+#include "core/machine.hpp"
 #include "core/round_set.hpp"
 
 namespace tidelock {
