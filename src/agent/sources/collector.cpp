@@ -1,0 +1,317 @@
+#include "agent/sources/collector.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kTickPeriod = 4ms;
+constexpr Duration kLongestTick = 100ms;  // Beyond that this process stood still, and awaited nobody.
+constexpr Duration kTellPeriod = 100ms;
+constexpr Duration kPressingPeriod = 12ms;
+constexpr Duration kFindPeriod = 250ms;
+constexpr Duration kOwnPatience = 250ms;
+constexpr Duration kOthersPatience = 1500ms;
+constexpr std::size_t kWindowBytes = 16 * kMiB;
+
+void add_flags(Buffers& parts, std::size_t bytes) {
+  static const Buffer kFlags(std::string(kLogBatchBytes, '\x80'));
+  while (bytes > 0) bytes -= parts.emplace_back(kFlags.slice(0, bytes)).size();
+}
+
+}  // namespace
+
+Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOptions options)
+    : access_(access),
+      feed_(feed),
+      own_(own),
+      options_(std::move(options)),
+      silence_(options_.flag_silent, options_.hold, options_.rate),
+      acked_(layout().tail.first),
+      next_(acked_),
+      finder_(access, feed),
+      other_wrote_at_(options_.sender.token == 0 ? access.loop.now() : -kNever),
+      heard_at_(access.loop.now()),
+      ticked_at_(heard_at_),
+      ticker_(access.loop, kTickPeriod, [this] { tick(); }) {
+  add_supplier(access_.self);
+  access_.loop.post(life_.guard([this] { tick(); }));
+}
+
+void Collector::add_supplier(MachineId machine) {
+  suppliers_.try_emplace(
+      machine, access_, machine, machine == access_.self ? &own_ : nullptr, options_.hold,
+      [this, machine](StreamId stream, const std::vector<SampleSpan>& samples) {
+        return take({machine, stream}, samples);
+      },
+      [this] { advance(); });
+}
+
+void Collector::follow(const FeedList& list) {
+  list_ = list;
+  std::erase_if(suppliers_, [&](const auto& known) {
+    return !known.second.is_own() && !std::ranges::binary_search(list.machines, known.first);
+  });
+  for (const MachineId machine : list.machines) add_supplier(machine);
+}
+
+void Collector::tick() {
+  const Time now = access_.loop.now();
+  const Duration elapsed = std::min(now - std::exchange(ticked_at_, now), kLongestTick);
+  const bool is_open = layout().tail.state == TailState::open && !access_.directory.unproven;
+  // Flags that were never committed are decided again, since a machine may return while the feed is closed.
+  if (!is_open && writer_) go_on_from(acked_);
+  if (layout().tail.first > next_) go_on_from(layout().tail.first);
+  if (is_open && !writer_ && !lacks_end_) open();
+  if (is_open && now - found_at_ > kFindPeriod) find_end();
+
+  const bool is_pressing =
+      writer_ && next_ < end_ && (own_end() == kForever || heard_end_ > got_.reach(byte_of(next_)));
+  for (auto& [machine, supplier] : suppliers_) {
+    if (is_open) supplier.wait(elapsed);
+    supplier.check_connection();
+    const Duration period = supplier.is_own()                       ? 0ms
+                            : is_pressing && !supplier.is_awaited() ? kPressingPeriod
+                                                                    : kTellPeriod;
+    if (!supplier.is_busy() && now - supplier.asked_at() >= period) ask(supplier);
+  }
+  advance();
+  if (writer_) claim();
+}
+
+void Collector::find_end() {
+  if (std::exchange(is_finding_, true)) return;
+  finder_.ask_end([this](std::optional<LogReader::End> end) {
+    is_finding_ = false;
+    found_at_ = access_.loop.now();
+    if (!end || (end->committed <= next_ && !lacks_end_)) return;
+    if (end->committed > next_) other_wrote_at_ = found_at_;
+    lacks_end_ = false;
+    go_on_from(std::max(acked_, end->committed));
+  });
+}
+
+void Collector::go_on_from(Round round) {
+  writer_.reset();
+  samples_.clear();
+  got_ = pushed_ = {};
+  claim_.reset();
+  acked_ = next_ = round;
+}
+
+void Collector::open() {
+  writer_.emplace(access_, feed_, next_, kWindowBytes, options_.sender);
+  writer_->on_acked = [this](const Acked& acked) { note_acked(acked); };
+  writer_->on_refused = [this](const Refused& refused) {
+    access_.loop.post(life_.guard([this, refused] { note_refused(refused); }));
+  };
+}
+
+void Collector::note_acked(const Acked& acked) {
+  notice_ = acked.notice;
+  if (acked.end <= acked_) return;
+  acked_ = acked.end;
+  const ByteSet sound = pushed_.within(ByteSpan{0, byte_of(acked_)});
+  pushed_.remove({0, byte_of(acked_)});
+  for (auto& [machine, supplier] : suppliers_) supplier.note_sound(sound);
+  advance();
+}
+
+void Collector::note_refused(const Refused& refused) {
+  go_on_from(refused.reason == Refusal::gap ? std::min(refused.round, acked_) : acked_);
+  lacks_end_ = true;
+  if (refused.reason != Refusal::conflict && refused.reason != Refusal::trimmed) return on_refused(refused);
+  ++conflicts_;
+  other_wrote_at_ = access_.loop.now();
+  find_end();
+}
+
+void Collector::advance() {
+  note_heard();
+  if (!writer_) return;
+  push();
+  fetch();
+}
+
+// One receiver with a wrong clock may believe a stray packet. So a long jump needs a clock's word, or every receiver's.
+Round Collector::believed_end() const {
+  if (options_.rate <= 0) return kForever;
+  std::optional<Round> agreed;
+  for (const auto& [machine, supplier] : suppliers_) {
+    for (const auto& [id, stream] : supplier.streams()) {
+      if (stream.reception != Reception::closed) agreed = std::min(agreed.value_or(kForever), stream.reached);
+    }
+  }
+  const auto most_rounds = static_cast<Round>(std::min(to_seconds(options_.max_gap) * options_.rate, 1e18));
+  const Round sure = std::max({byte_of(std::max(next_, sampled_)), heard_end_.value_or(0), agreed.value_or(0)});
+  return sure + byte_of(most_rounds);
+}
+
+void Collector::note_heard() {
+  const Round believed = believed_end();
+  const Round before = heard_end_.value_or(0);
+  Round first = kForever;
+  Round end = before;
+  for (const auto& [machine, supplier] : suppliers_) {
+    for (const auto& [id, stream] : supplier.streams()) {
+      const Round reached =
+          stream.reached <= believed ? stream.reached : stream.held.within(ByteSpan{0, believed}).end();
+      end = std::max(end, reached);
+      first = std::min(first, stream.held.next(before));
+      if (stream.reached == 0 && stream.reception == Reception::silent) heard_end_ = before;
+    }
+  }
+  if (end == before) return;
+  // What had gathered before this collector began is no burst.
+  const Round came_from = heard_end_ ? std::min(first, end) : end;
+  heard_at_ = access_.loop.now();
+  silence_.note_heard(came_from / frame_bytes(), end / frame_bytes(), heard_at_);
+  heard_end_ = end;
+}
+
+// From this byte on, this machine's receiver is about to have the samples, and so no other is asked for them.
+Round Collector::own_end() const {
+  Round end = kForever;
+  for (const auto& [id, stream] : suppliers_.at(access_.self).streams()) {
+    if (stream.reception == Reception::hearing && stream.unchanged_for < kOwnPatience)
+      end = std::min(end, stream.settled);
+  }
+  return end;
+}
+
+void Collector::fetch() {
+  const Rounds ahead{next_, std::min(end_, next_ + std::max<Round>(1, kPullBytes / frame_bytes()))};
+  ByteSet lacking = got_.missing(bytes_of(ahead, frame_bytes()));
+  for (const auto& [machine, supplier] : suppliers_) lacking.remove(supplier.coming());
+  const auto ask_for_offer = [&](MachineId machine, Supplier& supplier) {
+    for (const auto& [id, stream] : supplier.streams()) {
+      ByteSpan wanted = hull_of(stream.offers(lacking));
+      if (wanted.empty() || supplier.is_busy()) continue;
+      // Whole rounds, so that it can be seen whether the two streams agree.
+      if (last_origin_ != Origin{machine, id}) wanted = bytes_of(rounds_of(wanted, frame_bytes()), frame_bytes());
+      lacking.remove(wanted);
+      return ask(supplier, id, wanted);
+    }
+  };
+  Supplier& own = suppliers_.at(access_.self);
+  ask_for_offer(access_.self, own);
+  if (!own.is_awaited()) {
+    for (const auto& [id, stream] : own.streams()) lacking.remove(stream.offers(lacking));
+  }
+  lacking.remove({own_end(), kForever});
+  for (auto& [machine, supplier] : suppliers_) {
+    if (!supplier.is_own() && supplier.is_in_touch()) ask_for_offer(machine, supplier);
+  }
+}
+
+void Collector::ask(Supplier& supplier, StreamId stream, ByteSpan wanted) {
+  const Round heard_end = heard_end_.value_or(0);
+  const Round from = heard_end > 0 ? std::min(byte_of(next_), heard_end) : byte_of(next_);
+  supplier.ask({access_.directory.run, 0, feed_, layout().tail.epoch, acked_, {}, from, stream, wanted}, heard_end);
+}
+
+// If two streams differ in a round, nothing of that round is taken from the second.
+ByteSet Collector::take(Origin origin, const std::vector<SampleSpan>& samples) {
+  last_origin_ = origin;
+  ByteSet rejected;
+  for (const auto& [first, values] : samples) {
+    const ByteSet shared = got_.within(ByteSpan{first, first + values.size()});
+    for (const ByteSpan span : shared.runs()) {
+      const Rounds rounds = rounds_of(span, frame_bytes());
+      for (Round round = rounds.first; round < rounds.end; ++round) {
+        const ByteSpan whole = bytes_of({round, round + 1}, frame_bytes());
+        const ByteSpan part = span.within(whole);
+        if (Buffer::join(parts_of(part)) != values.slice(part.first - first, part.count())) rejected.add(whole);
+      }
+    }
+  }
+  for (const auto& [first, values] : samples) {
+    const ByteSet fresh =
+        rejected.missing(got_.missing(ByteSpan{std::max(first, byte_of(next_)), first + values.size()}));
+    for (const ByteSpan span : fresh.runs())
+      samples_.emplace(span.first, values.slice(span.first - first, span.count()));
+    got_.add(fresh);
+  }
+  return rejected;
+}
+
+// With flags for the bytes that it has not got.
+Buffers Collector::parts_of(ByteSpan span) const {
+  Buffers parts;
+  auto piece = samples_.upper_bound(span.first);
+  if (piece != samples_.begin()) --piece;
+  for (; piece != samples_.end() && piece->first < span.end; ++piece) {
+    const ByteSpan part = span.within({piece->first, piece->first + piece->second.size()});
+    if (part.empty()) continue;
+    add_flags(parts, part.first - span.first);
+    parts.push_back(piece->second.slice(part.first - piece->first, part.count()));
+    span.first = part.end;
+  }
+  add_flags(parts, span.count());
+  return parts;
+}
+
+// Below this byte, what it has not got is lost.
+Round Collector::flag_end() {
+  const Time now = access_.loop.now();
+  if (now - other_wrote_at_ < kOthersPatience) return 0;
+  const ByteSet lacking = got_.missing(ByteSpan{byte_of(next_), kForever});
+  Round denied = heard_end_.value_or(0);
+  Round offered = kForever;
+  Duration silent_for = kNever;
+  for (const auto& [machine, supplier] : suppliers_) {
+    // Its receiver may have been closed in favour of one that this does not know of.
+    const FeedList& list = supplier.list();
+    if (list.sequence > list_.sequence && !std::ranges::includes(list_.machines, list.machines)) return 0;
+    denied = std::min(denied, supplier.denied_end());
+    offered = std::min(offered, supplier.first_offered(lacking));
+    silent_for = std::min(silent_for, supplier.silent_for());
+  }
+  const bool was_flagging = silence_.is_flagging();
+  const Round silent_end = silence_.flag_end(silent_for == kNever ? 0s : silent_for, next_, now);
+  if (!was_flagging && silence_.is_flagging())
+    spdlog::warn("{} is silent, and is flagged from round {}", layout().title(), next_);
+  return std::min(offered, std::max(denied, byte_of(silent_end)));
+}
+
+void Collector::push() {
+  const Round ready = std::min(end_, got_.reach(std::max(flag_end(), byte_of(next_))) / frame_bytes());
+  while (next_ < ready && writer_->room() > 0) {
+    const Rounds rounds{next_, std::min(ready, next_ + writer_->room())};
+    const ByteSpan span = bytes_of(rounds, frame_bytes());
+    const ByteSet gaps = got_.missing(span);
+    RoundSet flagged;
+    for (const ByteSpan gap : gaps.runs()) flagged.add(rounds_of(gap, frame_bytes()));
+    writer_->flag(flagged);
+    writer_->push_parts(parts_of(span));
+    pushed_.add(got_.within(span));
+    got_.remove(span);
+    next_ = rounds.end;
+  }
+  while (!samples_.empty() && samples_.begin()->first + samples_.begin()->second.size() <= byte_of(next_))
+    samples_.erase(samples_.begin());
+}
+
+// A claim stands until the log has passed it, since the head would take an earlier one for another writer's.
+void Collector::claim() {
+  const Time now = access_.loop.now();
+  const Round next_byte = byte_of(next_);
+  const bool has_stopped = now - heard_at_ > kOthersPatience;
+  const bool has_rival = now - other_wrote_at_ < kOthersPatience;
+  Round first = kForever;
+  for (const auto& [machine, supplier] : suppliers_) {
+    if (supplier.is_awaited()) first = next_byte;
+    for (const auto& [id, stream] : supplier.streams()) {
+      // The round in which the antenna fell silent may never become whole.
+      if (stream.reached >= byte_of(next_ + 1)) first = std::min(first, stream.held.next(next_byte));
+      // Another's flags would stay ahead of a late stream for good.
+      const bool is_late = stream.reception == Reception::hearing && stream.reached < next_byte;
+      if (is_late && !has_stopped && (has_rival || claim_ == next_)) first = next_byte;
+    }
+  }
+  const bool is_pushed = claim_ >= acked_ && claim_ < next_;
+  if (!is_pushed) claim_ = first < byte_of(end_) ? std::optional(first / frame_bytes()) : std::nullopt;
+  writer_->claim(claim_);
+}
+
+}  // namespace tidelock

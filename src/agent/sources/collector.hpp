@@ -1,0 +1,102 @@
+// Logs a feed from the streams that receivers keep. It reads this machine's, asks the other listed machines for what
+// those lack, and tells all of them how much is committed.
+//
+// It alone decides that a byte is lost. It flags one only if later samples exist, or the antenna is silent
+// (silence.hpp), and every machine has denied having it or has been awaited in vain (supplier.hpp).
+//
+// Another writer may be at the same log: a second `receive` that was started by hand, the attendant, or `operate`. The
+// log keeps what reaches it first. So this goes on from the log's end, flags nothing while the other is adding rounds,
+// and claims the round of its next samples, so that the other's flags stop there.
+#pragma once
+
+#include "agent/sources/silence.hpp"
+#include "agent/sources/supplier.hpp"
+#include "log/writer.hpp"
+
+namespace tidelock {
+
+struct CollectorOptions {
+  Sender sender;
+  double rate = 0;         // Rounds that are sampled each second, or 0 if that is not known.
+  Duration hold = 10s;     // For how long a machine or a receiver that is away is awaited.
+  Duration max_gap = 60s;  // The most that is flagged on the word of some receivers' stamps alone.
+  Duration flag_silent{};  // See Silence.
+};
+
+class Collector {
+ public:
+  Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOptions options);
+
+  void follow(const FeedList& list);
+  void end_at(Round end) { end_ = end; }
+  void note_sampled(Round round) { sampled_ = round; }  // By a clock. A gap up to there is believed, however long.
+  void note_array(Round round) { silence_.note_array(round, round >= end_, access_.loop.now()); }
+  void note_flagged_before() { silence_.note_known(); }
+
+  Round acked() const { return acked_; }
+  std::uint64_t conflicts() const { return conflicts_; }
+  const std::string& notice() const { return notice_; }  // See Acked.
+  bool is_flagging_silence() const { return silence_.is_flagging(); }
+
+  // For a refusal that going on from the log's end does not mend. It tries again unless this throws.
+  std::function<void(const Refused&)> on_refused = [](const Refused&) {};
+
+ private:
+  using Origin = std::pair<MachineId, StreamId>;
+
+  const LogLayout& layout() const { return access_.directory.logs[feed_]; }
+  std::size_t frame_bytes() const { return layout().frame_bytes; }
+  Round byte_of(Round round) const { return first_byte_of(round, frame_bytes()); }
+  void add_supplier(MachineId machine);
+  void tick();
+  void find_end();
+  void go_on_from(Round round);
+  void open();
+  void note_acked(const Acked& acked);
+  void note_refused(const Refused& refused);
+  void advance();
+  void note_heard();
+  Round believed_end() const;
+  Round own_end() const;
+  void fetch();
+  void ask(Supplier& supplier, StreamId stream = 0, ByteSpan wanted = {});
+  ByteSet take(Origin origin, const std::vector<SampleSpan>& samples);
+  Buffers parts_of(ByteSpan span) const;
+  Round flag_end();
+  void push();
+  void claim();
+
+  LogAccess access_;
+  LogId feed_;
+  FeedStreams& own_;
+  CollectorOptions options_;
+  FeedList list_;
+  std::map<MachineId, Supplier> suppliers_;  // This machine is always among them.
+  Silence silence_;
+  Round end_ = kForever;
+  Round sampled_ = 0;
+
+  Round acked_;
+  Round next_;                       // The first round that has not been pushed.
+  std::map<Round, Buffer> samples_;  // From there on, by their first bytes,
+  ByteSet got_;                      // which are these.
+  Origin last_origin_;
+  ByteSet pushed_;                  // The true samples that await an acknowledgement.
+  std::optional<Round> heard_end_;  // The byte up to which some stream has got.
+  std::optional<LogWriter> writer_;
+  std::optional<Round> claim_;
+  bool lacks_end_ = false;  // It was refused, and must find where to go on from.
+  std::uint64_t conflicts_ = 0;
+  std::string notice_;
+
+  LogReader finder_;
+  bool is_finding_ = false;
+  Time found_at_ = -kNever;
+  Time other_wrote_at_;
+  Time heard_at_;
+  Time ticked_at_;
+  Ticker ticker_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

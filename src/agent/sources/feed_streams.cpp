@@ -1,0 +1,228 @@
+#include "agent/sources/feed_streams.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kLookPeriod = 50ms;
+constexpr Duration kLongestClosing = 1s;
+constexpr Duration kLossPeriod = 2s;
+constexpr std::uint64_t kBytesForEachLost = 100;
+
+LogAccess in_the_background(LogAccess access) {
+  access.urgent = false;
+  return access;
+}
+
+Round reach_of(const StreamState& state) { return std::max(state.settled, state.held.end()); }
+
+ByteSet held_from(const ByteSet& held, Round first) {
+  ByteSet told = held.within(ByteSpan{first, kForever});
+  if (told.runs().size() > kMostPulledRuns) told.add({told.runs()[kMostPulledRuns].first, told.end()});
+  return told;
+}
+
+}  // namespace
+
+FeedStreams::FeedStreams(LogAccess access, Streams& streams, LogId feed)
+    : access_(access),
+      streams_(streams),
+      feed_(feed),
+      reader_(in_the_background(access), feed),
+      changed_at_(access.loop.now()),
+      ticker_(access.loop, kLookPeriod, [this] { look(); }) {
+  for (const StreamId stream : streams_.list()) {
+    for (const Bookmark& mark : streams_.bookmarks(stream)) {
+      if (mark.run != access_.directory.run || mark.feed != feed_) continue;
+      Entry& entry = entries_[stream] = {mark};
+      const StreamState state = streams_.look(stream);
+      if (state.reception == Reception::closed || mark.wanted.end <= reach_of(state)) close(stream, entry);
+    }
+  }
+}
+
+void FeedStreams::listen(const StreamJob& job, Round end, bool can_share_its_port) {
+  const StreamId stream = streams_.name_of(job);
+  for (auto& [other, entry] : entries_) {
+    if (other != stream && !can_share_its_port) close(other, entry);
+  }
+  const auto [found, is_new] = entries_.try_emplace(stream, Entry{{access_.directory.run, feed_, {logged_end(), 0}}});
+  Entry& entry = found->second;
+  const Round end_byte = first_byte_of(end, layout().frame_bytes);
+  if (!is_new && present_ == stream && entry.mark.wanted.end == end_byte) return;
+  entry.mark.wanted.end = end_byte;
+  entry.use = Use::open;
+  present_ = stream;
+  streams_.mark(stream, entry.mark);
+  streams_.open(job, access_.directory.run, feed_);
+  look();
+}
+
+void FeedStreams::stop_listening() {
+  present_.reset();
+  for (auto& [stream, entry] : entries_) close(stream, entry);
+}
+
+void FeedStreams::close(StreamId stream, Entry& entry) {
+  if (entry.use != Use::open) return;
+  entry.use = Use::closing;
+  entry.closed_at = access_.loop.now();
+  streams_.close(stream, access_.directory.run, feed_);
+}
+
+Round FeedStreams::logged_end() const {
+  return first_byte_of(std::max(committed_.value_or(0), layout().tail.first), layout().frame_bytes);
+}
+
+void FeedStreams::answer(const Pull& pull, Answer done) {
+  if (pull.epoch >= layout().tail.epoch) committed_ = pull.committed;
+  sound_.add(pull.sound);
+  forget_oldest_runs(sound_);
+  Pulled pulled{.list = list_};
+  for (const auto& [stream, entry] : entries_) {
+    const StreamState state = streams_.look(stream);
+    pulled.streams.push_back({stream, entry.use == Use::ended ? Reception::closed : state.reception,
+                              held_from(state.held, pull.from), state.settled,
+                              static_cast<std::uint32_t>(state.silent_for / 1ms)});
+  }
+  if (pull.wanted.empty() || !entries_.contains(pull.stream)) return done(pulled, {});
+  auto give = [pulled = std::move(pulled), done = std::move(done)](const std::vector<SampleSpan>& samples) mutable {
+    for (const SampleSpan& span : samples) pulled.given.add({span.first, span.first + span.values.size()});
+    done(pulled, samples);
+  };
+  streams_.read(pull.stream, pull.wanted, life_.guard(std::move(give)));
+}
+
+void FeedStreams::look() {
+  const Time now = access_.loop.now();
+  const StreamState present = present_ ? streams_.look(*present_) : StreamState{};
+  const bool has_heard = present.reception == Reception::hearing && reach_of(present) > logged_end();
+  const Round heard_from = std::min(present.held.next(0), present.settled);
+  Reception best = Reception::closed;
+  Round least_wanted = kForever;
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    auto& [stream, entry] = *next++;
+    const StreamState state = stream == present_ ? present : streams_.look(stream);
+    const bool is_relieved = has_heard && (state.reception != Reception::hearing || state.settled >= heard_from);
+    if (stream != present_ && is_relieved) close(stream, entry);
+    const Bookmark before = entry.mark;
+    if (entry.use == Use::closing &&
+        (state.reception == Reception::closed || now > entry.closed_at + kLongestClosing)) {
+      entry.use = Use::ended;
+      entry.mark.wanted.end = std::min(entry.mark.wanted.end, state.held.end());
+    }
+    const bool has_stopped = entry.use == Use::ended && !access_.directory.under_way() && layout().tail.is_final();
+    if (has_stopped && entry.mark.wanted.end <= logged_end() + first_byte_of(last_moment_, layout().frame_bytes))
+      entry.mark.wanted.end = std::min(entry.mark.wanted.end, logged_end());
+    if (!access_.directory.unproven) pass(stream, entry, state);
+    if (entry.use != Use::ended) best = std::max(best, state.reception);
+    const Bookmark& mark = entry.mark;
+    if (entry.use == Use::ended && state.held.within(mark.wanted).empty() && state.held.within(mark.kept).empty()) {
+      streams_.unmark(stream, mark.run, feed_);
+      entries_.erase(StreamId{stream});
+      continue;
+    }
+    if (mark != before) streams_.mark(stream, mark);
+    if (!mark.wanted.empty()) least_wanted = std::min(least_wanted, mark.wanted.first);
+  }
+  sound_.remove({0, least_wanted});
+  if (std::exchange(reception_, best) != best) changed_at_ = now;
+  if (now - losses_.since > kLossPeriod)
+    losses_ = {.since = now, .were_many = losses_.lacked * kBytesForEachLost > losses_.logged};
+}
+
+// The bookmark stays behind the receiver too, since a late stream brings samples for rounds that have been flagged.
+void FeedStreams::pass(StreamId stream, Entry& entry, const StreamState& state) {
+  Bookmark& mark = entry.mark;
+  if (committed_ && logged_end() < mark.wanted.first) {  // A forced seal has taken the log back.
+    mark.wanted.first = logged_end();
+    mark.kept.remove(mark.wanted);
+  }
+  const Round end = std::min({logged_end(), reach_of(state), mark.wanted.end});
+  if (end <= mark.wanted.first) return;
+  const ByteSet doubtful = mark.kept.missing(sound_.missing(state.held.within(ByteSpan{mark.wanted.first, end})));
+  const ByteSpan passed{mark.wanted.first, std::min(end, doubtful.next(0))};
+  if (stream == present_) count_losses(entry, state, passed);
+  mark.wanted.first = passed.end;
+  if (!doubtful.empty() && !is_checking_) check(stream, doubtful.runs().front());
+}
+
+void FeedStreams::count_losses(Entry& entry, const StreamState& state, ByteSpan passed) {
+  if (!entry.has_begun) passed.first = state.held.next(passed.first);
+  if (passed.empty()) return;
+  entry.has_begun = true;
+  const ByteSet logged = sound_.within(passed);
+  losses_.logged += logged.count();
+  losses_.lacked += state.held.missing(logged).count();
+}
+
+void FeedStreams::check(StreamId stream, ByteSpan span) {
+  const std::size_t frame_bytes = layout().frame_bytes;
+  const Rounds rounds = rounds_of(span, frame_bytes);
+  is_checking_ = true;
+  reader_.note_committed(rounds.end);
+  reader_.read(rounds, [this, stream, span, rounds, frame_bytes](const Frames& logged) {
+    if (logged.end() > rounds.first) {
+      const ByteSpan part = span.within(bytes_of({rounds.first, logged.end()}, frame_bytes));
+      return streams_.read(stream, part, life_.guard([this, stream, part, logged](const auto& samples) {
+        compare(stream, part, logged, samples);
+      }));
+    }
+    // Rounds that were trimmed are not wanted. Those that were lost may have their last copy here.
+    const Round kept_from = layout().kept(rounds).next(rounds.first);
+    const Round lost_end = std::max(rounds.first + 1, layout().lost.reach(rounds.first));
+    sound_.add(span.within(bytes_of({rounds.first, kept_from}, frame_bytes)));
+    if (kept_from == rounds.first && entries_.contains(stream)) {
+      Bookmark& mark = entries_.at(stream).mark;
+      mark.kept.add(span.within(bytes_of({rounds.first, lost_end}, frame_bytes)));
+      streams_.mark(stream, mark);
+    }
+    is_checking_ = false;
+  });
+}
+
+void FeedStreams::compare(StreamId stream, ByteSpan span, const Frames& logged,
+                          const std::vector<SampleSpan>& samples) {
+  is_checking_ = false;
+  if (!entries_.contains(stream)) return;
+  const std::size_t frame_bytes = layout().frame_bytes;
+  ByteSet same;
+  for (const auto& [first, values] : samples) {
+    const ByteSpan bytes{first, first + values.size()};
+    const Rounds rounds = rounds_of(bytes, frame_bytes);
+    for (Round round = rounds.first; round < rounds.end; ++round) {
+      const ByteSpan part = bytes.within(bytes_of({round, round + 1}, frame_bytes));
+      const Buffer in_log({}, logged.at(round).subspan(part.first % frame_bytes, part.count()));
+      if (values.slice(part.first - first, part.count()) == in_log) same.add(part);
+    }
+  }
+  sound_.add(same);
+  Bookmark& mark = entries_.at(stream).mark;
+  mark.kept.add(same.missing(span));
+  streams_.mark(stream, mark);
+  look();
+}
+
+ReceiverReport FeedStreams::report() const {
+  const auto unchanged_ms = std::min<Duration>(access_.loop.now() - changed_at_, 24h) / 1ms;
+  ReceiverReport report{feed_, reception_, static_cast<std::uint32_t>(unchanged_ms)};
+  report.is_lossy = losses_.were_many;
+  ByteSet unlogged;
+  ByteSet kept;
+  for (const auto& [stream, entry] : entries_) {
+    const StreamState state = streams_.look(stream);
+    unlogged.add(state.held.within(entry.mark.wanted.within({logged_end(), kForever})));
+    kept.add(state.held.within(entry.mark.kept));
+    report.dropped_bytes += state.dropped_bytes;
+    if (entry.use != Use::open) continue;
+    report.is_outdated |= present_ && stream != present_;
+    if (state.reception == reception_) report.pid = state.pid;
+    if (stream == present_) report.trouble = state.trouble;
+  }
+  report.unlogged = rounds_of(hull_of(unlogged), layout().frame_bytes);
+  report.unlogged_bytes = unlogged.count();
+  report.kept = rounds_of(hull_of(kept), layout().frame_bytes);
+  report.kept_bytes = kept.count();
+  return report;
+}
+
+}  // namespace tidelock

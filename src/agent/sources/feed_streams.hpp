@@ -1,0 +1,80 @@
+// The streams that one machine keeps for one feed. There is one, and a second while the command is being changed.
+//
+// It answers the collector from them, and moves their bookmarks. A bookmark passes a byte only if the log has the same
+// byte: by the collector's word, or else by reading the log. Any other sample that the log has passed is kept.
+#pragma once
+
+#include "agent/sources/pull.hpp"
+#include "cluster/receiver_report.hpp"
+#include "log/reader.hpp"
+
+namespace tidelock {
+
+class FeedStreams {
+ public:
+  using Answer = std::function<void(const Pulled&, const std::vector<SampleSpan>&)>;
+
+  // It takes up the bookmarks that the feed has. Destroying it closes no stream, and removes no bookmark.
+  FeedStreams(LogAccess access, Streams& streams, LogId feed);
+
+  // Keeps a receiver running for the rounds before `end`. An earlier job's is closed once this one has heard, or at
+  // once if the two cannot both listen. Both calls are idempotent.
+  void listen(const StreamJob& job, Round end, bool can_share_its_port);
+  void stop_listening();
+  // A receiver goes on for a moment after its run is stopped. No more than so many rounds are taken for that moment.
+  void allow_last_moment(Round rounds) { last_moment_ = rounds; }
+  void follow(FeedList list) { list_ = std::move(list); }
+
+  // If nothing is wanted, `done` runs inside the call.
+  void answer(const Pull& pull, Answer done);
+  bool empty() const { return entries_.empty(); }
+  ReceiverReport report() const;
+
+ private:
+  enum class Use : std::uint8_t {
+    open,
+    closing,  // Its receiver may be writing its last samples.
+    ended,    // The bookmark has an end. The stream may go on for another run.
+  };
+  struct Entry {
+    Bookmark mark;
+    Use use = Use::open;
+    Time closed_at{};
+    bool has_begun = false;  // Its bookmark has passed a sample.
+  };
+  // Of the true samples that the log has lately taken, how many the present stream lacked.
+  struct Losses {
+    Time since{};
+    std::uint64_t logged = 0;
+    std::uint64_t lacked = 0;
+    bool were_many = false;  // In the period before.
+  };
+
+  const LogLayout& layout() const { return access_.directory.logs[feed_]; }
+  Round logged_end() const;
+  void close(StreamId stream, Entry& entry);
+  void look();
+  void pass(StreamId stream, Entry& entry, const StreamState& state);
+  void count_losses(Entry& entry, const StreamState& state, ByteSpan passed);
+  void check(StreamId stream, ByteSpan span);
+  void compare(StreamId stream, ByteSpan span, const Frames& logged, const std::vector<SampleSpan>& samples);
+
+  LogAccess access_;
+  Streams& streams_;
+  LogId feed_;
+  std::map<StreamId, Entry> entries_;
+  std::optional<StreamId> present_;
+  FeedList list_;
+  Round last_moment_ = 0;
+  std::optional<Round> committed_;  // By the collector's word.
+  ByteSet sound_;
+  LogReader reader_;
+  bool is_checking_ = false;
+  Losses losses_;
+  Reception reception_ = Reception::closed;
+  Time changed_at_;
+  Ticker ticker_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,154 @@
+#include "agent/sources/supplier.hpp"
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kOverdue = 400ms;
+constexpr Duration kConnectionPatience = 2s;
+constexpr std::uint32_t kMostSkewMs = 100;  // Between the arrivals of one packet at two machines.
+}  // namespace
+
+Supplier::Supplier(LogAccess access, MachineId machine, FeedStreams* own, Duration hold, Take take, Task on_answer)
+    : access_(access),
+      machine_(machine),
+      own_(own),
+      hold_(hold),
+      take_(std::move(take)),
+      on_answer_(std::move(on_answer)) {}
+
+ByteSpan Supplier::coming() const {
+  return question_ && access_.loop.now() - heard_at_ < kOverdue ? question_->wanted : ByteSpan{};
+}
+
+void Supplier::note_sound(const ByteSet& bytes) {
+  untold_.add(bytes);
+  forget_oldest_runs(untold_);
+}
+
+void Supplier::wait(Duration time) {
+  unanswered_for_ += time;
+  for (auto& [id, stream] : streams_) stream.unchanged_for += time;
+}
+
+void Supplier::ask(Pull pull, Round heard_end) {
+  asked_at_ = heard_at_ = access_.loop.now();
+  if (!is_own() && !connect()) return;
+  pull.to = dialled_;
+  pull.sound = untold_;
+  question_ = {pull.stream, pull.wanted, pull.from, heard_end, untold_.end()};
+  if (!is_own()) return send(*connection_, pull);
+  own_->answer(pull, life_.guard([this](const Pulled& pulled, const std::vector<SampleSpan>& samples) {
+    take(pulled, samples);
+    if (!samples.empty()) on_answer_();
+  }));
+}
+
+bool Supplier::connect() {
+  const Machine& machine = access_.directory.machines[machine_];
+  // In a copy of a cluster, the address of a machine that is down leads to the original's.
+  if (connection_ || !machine.up) return connection_ != nullptr;
+  dialled_ = machine.incarnation;
+  connection_ = access_.network.dial(machine.address, Lane::log);
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_progress = [this] { heard_at_ = access_.loop.now(); };
+  connection_->on_close = [this](const std::string&) { hang_up(); };
+  return true;
+}
+
+void Supplier::check_connection() {
+  if (!connection_) return;
+  const bool is_stuck = question_ && access_.loop.now() - heard_at_ > kConnectionPatience;
+  if (is_stuck || access_.directory.machines[machine_].incarnation != dialled_) hang_up();
+}
+
+void Supplier::hang_up() {
+  connection_.reset();
+  question_.reset();
+}
+
+void Supplier::receive(const Message& message) {
+  const auto pulled = expect<Pulled>(message);
+  well_formed(question_ && pulled.given.count() == message.body.size() &&
+                  pulled.given.within(question_->wanted) == pulled.given,
+              "samples that were not asked for");
+  std::vector<SampleSpan> samples;
+  std::size_t offset = 0;
+  for (const ByteSpan span : pulled.given.runs()) {
+    samples.push_back({span.first, message.body.slice(offset, span.count())});
+    offset += span.count();
+  }
+  take(pulled, samples);
+  on_answer_();
+}
+
+void Supplier::take(const Pulled& pulled, const std::vector<SampleSpan>& samples) {
+  const Question question = *std::exchange(question_, std::nullopt);
+  heard_at_ = access_.loop.now();
+  unanswered_for_ = 0s;
+  answered_after_ = question.heard_end;
+  untold_.remove({0, question.sound_end});
+  list_ = pulled.list;
+  std::erase_if(streams_, [&](const auto& known) {
+    return std::ranges::count(pulled.streams, known.first, &StreamNews::stream) == 0;
+  });
+  for (const StreamNews& news : pulled.streams) {
+    Stream& stream = streams_[news.stream];
+    update(stream, news, question.heard_end);
+    stream.useless.remove({0, question.from});
+    if (news.stream != question.stream || question.wanted.empty()) continue;
+    stream.useless.add(pulled.given.missing(news.held.within(question.wanted)));
+    stream.useless.add(take_(news.stream, samples));
+  }
+}
+
+void Supplier::update(Stream& stream, const StreamNews& news, Round heard_end) {
+  const bool is_silent = news.reception == Reception::silent;
+  const bool has_listened = is_silent && news.silent_ms != stream.silent_ms;
+  if (has_listened || news.settled != stream.settled || news.reception == Reception::closed) stream.unchanged_for = 0s;
+  // Packets that are marked invalid leave nothing to hold.
+  stream.reached = std::max({stream.reached, news.held.end(), news.reception == Reception::hearing ? news.settled : 0});
+  if (!is_silent || news.silent_ms < stream.silent_ms) stream.silent_after.reset();
+  if (stream.silent_after && news.silent_ms >= stream.silent_after->second + kMostSkewMs) {
+    stream.denied = std::max(stream.denied, stream.silent_after->first);
+    stream.silent_after.reset();
+  }
+  if (is_silent && !stream.silent_after) stream.silent_after = {heard_end, news.silent_ms};
+  stream.denied = std::max({stream.denied, news.settled, news.reception == Reception::closed ? heard_end : 0});
+  static_cast<StreamNews&>(stream) = news;
+}
+
+bool Supplier::is_awaited() const {
+  const auto stands_still = [&](const auto& known) {
+    return known.second.unchanged_for > kOverdue && known.second.unchanged_for < hold_;
+  };
+  return !is_excused() &&
+         (!answered_after_ || unanswered_for_ > kOverdue || std::ranges::any_of(streams_, stands_still));
+}
+
+Round Supplier::denied_end() const {
+  if (is_excused()) return kForever;
+  Round end = streams_.empty() ? answered_after_.value_or(0) : kForever;
+  for (const auto& [id, stream] : streams_)
+    end = std::min(end, stream.unchanged_for < hold_ ? stream.denied : kForever);
+  return end;
+}
+
+Round Supplier::first_offered(const ByteSet& lacking) const {
+  Round first = kForever;
+  for (const auto& [id, stream] : streams_) first = std::min(first, stream.offers(lacking).next(0));
+  return is_excused() ? kForever : first;
+}
+
+Duration Supplier::silent_for() const {
+  if (is_excused()) return kNever;
+  if (is_awaited()) return 0s;
+  Duration least = kNever;
+  for (const auto& [id, stream] : streams_) {
+    if (stream.reception == Reception::closed || stream.unchanged_for >= hold_) continue;
+    least = std::min<Duration>(least, stream.reception == Reception::silent ? stream.silent_ms * 1ms : 0ms);
+  }
+  return least;
+}
+
+}  // namespace tidelock

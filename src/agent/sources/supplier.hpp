@@ -1,0 +1,86 @@
+// One machine that may have a feed's samples, as the collector knows it: what it holds, and what it has denied.
+//
+// A stream denies a byte if it has settled past it, or was closed or still silent after later samples were known.
+// "Not yet" is no denial. A machine that does not answer, or a stream that does not move, is awaited for `hold`. It is
+// then excused until it does.
+#pragma once
+
+#include "agent/sources/feed_streams.hpp"
+
+namespace tidelock {
+
+class Supplier {
+ public:
+  struct Stream : StreamNews {
+    Round reached = 0;  // Packets have come up to this byte.
+    Round denied = 0;
+    ByteSet useless;  // It could not read these, or they contradict another stream's.
+    Duration unchanged_for{};
+    // While it is silent: the furthest sample that was known when it had been so for that long.
+    std::optional<std::pair<Round, std::uint32_t>> silent_after;
+
+    ByteSet offers(const ByteSet& lacking) const { return useless.missing(held.within(lacking)); }
+  };
+  // Takes the samples of an answer, and returns those of their bytes that it rejects.
+  using Take = std::function<ByteSet(StreamId, const std::vector<SampleSpan>&)>;
+
+  // With `own` it is this machine. `on_answer` never runs inside a call.
+  Supplier(LogAccess access, MachineId machine, FeedStreams* own, Duration hold, Take take, Task on_answer);
+  Supplier(const Supplier&) = delete;
+
+  bool is_own() const { return own_ != nullptr; }
+  bool is_busy() const { return question_.has_value(); }
+  Time asked_at() const { return asked_at_; }
+  ByteSpan coming() const;  // What it has been asked for, unless the answer is overdue.
+  const std::map<StreamId, Stream>& streams() const { return streams_; }
+  const FeedList& list() const { return list_; }
+
+  // `heard_end` is the end of the furthest samples that are known now.
+  void ask(Pull pull, Round heard_end);
+  void note_sound(const ByteSet& bytes);
+  void wait(Duration time);  // Only time in which the feed is open counts.
+  void check_connection();
+
+  bool is_excused() const { return unanswered_for_ >= hold_; }
+  bool is_awaited() const;
+  bool is_in_touch() const { return connection_ != nullptr; }
+  Round denied_end() const;  // It will get no more below this byte, or is excused.
+  Round first_offered(const ByteSet& lacking) const;
+  // The shortest silence of its streams: kNever if none listens, and 0 if any may be hearing.
+  Duration silent_for() const;
+
+ private:
+  struct Question {
+    StreamId stream = 0;
+    ByteSpan wanted;
+    Round from = 0;
+    Round heard_end = 0;
+    Round sound_end = 0;
+  };
+
+  bool connect();
+  void hang_up();
+  void receive(const Message& message);
+  void take(const Pulled& pulled, const std::vector<SampleSpan>& samples);
+  static void update(Stream& stream, const StreamNews& news, Round heard_end);
+
+  LogAccess access_;
+  MachineId machine_;
+  FeedStreams* own_;
+  Duration hold_;
+  Take take_;
+  Task on_answer_;
+  ConnectionPtr connection_;
+  Incarnation dialled_ = 0;
+  std::optional<Question> question_;
+  Time asked_at_ = -kNever;
+  Time heard_at_{};  // Or when it was asked.
+  Duration unanswered_for_{};
+  std::optional<Round> answered_after_;  // The `heard_end` of the last question that it answered.
+  std::map<StreamId, Stream> streams_;
+  FeedList list_;
+  ByteSet untold_;  // See Pull::sound.
+  Lifetime life_;
+};
+
+}  // namespace tidelock
