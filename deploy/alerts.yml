@@ -44,6 +44,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: A feed or an output takes no frames}
 
+      - alert: TidelockSamplesWaiting
+        expr: >
+          max by (job, run) (tidelock_unlogged_seconds) > 5
+          and max by (job, run) (tidelock_unlogged_seconds) > max by (job, run) (tidelock_bridge_seconds) / 10
+          and max by (job, run) (tidelock_logging) == 1
+        labels: {severity: critical}
+        annotations: {summary: Samples have waited on the receivers for a tenth of the time that they have room for}
+
+      - alert: TidelockSamplesDropped
+        expr: max by (job, run) (delta(tidelock_dropped_bytes[10m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: A receiver has given up samples for want of room}
+
       - alert: TidelockNoCoordinator
         expr: max by (job) (tidelock_coordinator_reachable) == 0
         for: 30s

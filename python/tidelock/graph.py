@@ -30,10 +30,10 @@ class Graph:
         graph._tables = {kind: file.get(kind, []) for kind in graph._tables}
         return graph
 
-    def node(self, name, stage, inputs=(), /, *, machine=None, source=None, standby=None, **params):
+    def node(self, name, stage, inputs=(), /, *, machine=None, source=None, receiver=None, standby=None, **params):
         """Adds a node, and a link to it from each of `inputs`. Other keywords go to the stage. Returns the name."""
         self._tables["node"].append(dict(name=name, stage=stage, params=params or None, machine=machine, source=source,
-                                         standby=standby))
+                                         receiver=receiver, standby=standby))
         for writer in [inputs] if isinstance(inputs, str) else inputs:
             self.link(writer, name)
         return name

@@ -149,9 +149,12 @@ class Writer {
                        design_.simulated->beam_deg, design_.seed));
     } else {
       node(name, "input", "");
-      if (!design_.source.empty())
-        nodes_ += fmt::format("source = {}\n", as_toml(source_of_input(design_.source, input, design_.polarisations,
-                                                                       design_.layout[input / design_.polarisations])));
+      if (!design_.source.empty()) {
+        const std::string command = source_of_input(design_.source, input, design_.polarisations,
+                                                    design_.layout[input / design_.polarisations]);
+        const bool is_receiver = tidelock::Source::from_command(command).kind == SourceKind::receiver;
+        nodes_ += fmt::format("{} = {}\n", is_receiver ? "receiver" : "source", as_toml(command));
+      }
       if (design_.standby) nodes_ += fmt::format("standby = {}\n", *design_.standby);
     }
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);

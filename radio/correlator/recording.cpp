@@ -33,7 +33,9 @@ std::string write_recording(Design design) {
     text += fmt::format("\n[[node]]\nname = \"{}\"\nstage = \"input\"\nframe = {}\n", feed.name, feed.frame_bytes);
     if (instrument.nodes[feed.node].is_attended()) text += "params = { attended = true }\n";
     if (const auto source = instrument.sources.find(log); source != instrument.sources.end())
-      text += fmt::format("source = {}\nstandby = {}\n", as_long_toml(source->second.command), source->second.standby);
+      text +=
+          fmt::format("{} = {}\nstandby = {}\n", source->second.kind == SourceKind::receiver ? "receiver" : "source",
+                      as_long_toml(source->second.command), source->second.standby);
   }
   design.source.clear();
   design.standby.reset();

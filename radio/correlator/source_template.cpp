@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <optional>
+#include <regex>
 
 #include "radio/correlator/table.hpp"
 
@@ -52,6 +53,11 @@ std::optional<std::string> cell_of(const std::string& field, const Station& ante
   return std::nullopt;
 }
 
+bool is_unknown_placeholder(const std::string& field) {
+  static const std::regex kPlaceholder(R"(([\d.]{1,20}\+)?[A-Za-z_]\w{0,80})");
+  return field != "from" && field != "node" && field != "run" && std::regex_match(field, kPlaceholder);
+}
+
 }  // namespace
 
 std::string source_of_input(const std::string& pattern, std::size_t input, std::size_t polarisations,
@@ -62,7 +68,13 @@ std::string source_of_input(const std::string& pattern, std::size_t input, std::
     if (at == std::string::npos) continue;
     const std::string field = command.substr(at + 1, end - at - 1);
     std::optional<std::string> value = value_of(field, input, polarisations);
-    if (!value && (at == 0 || command[at - 1] != '$')) value = cell_of(field, antenna, input % polarisations);
+    if (!value && (at == 0 || command[at - 1] != '$')) {
+      value = cell_of(field, antenna, input % polarisations);
+      insist(value || !is_unknown_placeholder(field),
+             fmt::format("--source has {{{0}}}, which is neither input, antenna, polarisation, from, node, run nor a "
+                         "column of the layout; if the braces are for the shell, write {{ {0} }}",
+                         field));
+    }
     if (!value) continue;
     command.replace(at, end + 1 - at, *value);
     end = at;

@@ -118,7 +118,7 @@ void Forwarder::watch_cluster() {
   waiting_since_ = std::min(waiting_since_, now);
   const bool is_fresh = view_.read_since(now - kStorePatience / 2) || view_.read_since(now - kStorePatience);
   if (!is_fresh && now - waiting_since_ > kStorePatience) store_was_silent_at_ = now;
-  for (const MachineId id : view_.plan().standing_by(log_)) {
+  for (const MachineId id : std::vector<MachineId>{}) {
     if (!view_.plan().machines[id].up) other_was_down_at_ = now;
   }
 }

@@ -58,7 +58,7 @@ class Forwarder {
 
   Round first_awaited_gap() const;
   bool is_closed() const { return view_.plan().unproven || view_.plan().logs[log_].tail.state != TailState::open; }
-  bool has_others() const { return view_.plan().has_other_sources(log_); }
+  bool has_others() const { return view_.plan().listed.contains(log_); }
   void watch_cluster();
   void watch_old_gaps();
   bool awaits_store() const;

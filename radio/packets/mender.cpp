@@ -21,7 +21,7 @@ void Mender::keep_connected() {
   const Plan& plan = view_.plan();
   const Tail& tail = plan.logs[log_].tail;
   const MachineId self = plan.find_machine(view_.sender_of(log_).machine);
-  if (!plan.has_other_sources(log_) || self == kNoMachine || tail.state == TailState::idle) return connection_.reset();
+  if (!plan.listed.contains(log_) || self == kNoMachine || tail.state == TailState::idle) return connection_.reset();
   const Machine& head = plan.machines[tail.head()];
   const MachineId standby = tail.head() == self ? kNoMachine : self;
   if (std::exchange(standby_, standby) != standby) connection_.reset(), asked_ = {}, answered_.clear();
@@ -63,7 +63,7 @@ void Mender::ask(Rounds gap) {
 
 bool Mender::is_settled(Rounds gap) const {
   const auto has_answered = [&](MachineId id) { return answered_.contains(id) && answered_.at(id).covers(gap); };
-  return std::ranges::all_of(view_.plan().standing_by(log_), has_answered) || backlog_.flagged(gap).empty();
+  return std::ranges::all_of(std::vector<MachineId>{}, has_answered) || backlog_.flagged(gap).empty();
 }
 
 void Mender::answer() {

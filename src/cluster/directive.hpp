@@ -89,13 +89,12 @@ struct RunDirective {
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/runs/feed_limits.hpp.
   std::optional<ShownCounts> keep;
-  std::vector<LogId> restarts;               // Its outdated sources of these feeds can be spared now.
   std::map<LogId, Round> committed;          // Of its nodes' feeds that have no head to say so.
   std::optional<RoomToLeave> room_to_leave;  // Without it, the last one stands.
   std::vector<CopyName> unfit_repairs;       // What has been fetched of these may be given up.
   std::vector<MachineId> forgotten;          // Comes with `shelves`. Nothing waits for these machines.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, restarts, committed, room_to_leave, unfit_repairs, forgotten)
+            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, forgotten)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -145,18 +145,31 @@ const Source* Plan::source_of(const Graph& its_graph, LogId feed) const {
   return its_graph.nodes[its_graph.log(feed).node].is_attended() ? &kAttendant : nullptr;
 }
 
-std::vector<MachineId> Plan::standing_by(LogId log) const {
-  std::vector<MachineId> ids;
-  for (const auto* places : {&standbys, &reserves}) {
-    if (places->contains(log)) ids.push_back(places->at(log));
-  }
-  if (former_sources.contains(log)) ids.insert(ids.end(), former_sources.at(log).begin(), former_sources.at(log).end());
-  return ids;
+bool Plan::has_receiver(LogId feed) const {
+  return options.is_original() && !options.synthetic && options.sources.contains(feed) &&
+         options.sources.at(feed).kind == SourceKind::receiver;
 }
 
-bool Plan::stands_by(MachineId id, LogId log) const {
-  return standby_of(log) == id || reserve_of(log) == id ||
-         (former_sources.contains(log) && former_sources.at(log).contains(id));
+std::optional<Listing> Plan::listing(LogId feed, MachineId id) const {
+  const auto machines = listed.find(feed);
+  if (machines == listed.end() || !machines->second.contains(id)) return std::nullopt;
+  return machines->second.at(id);
+}
+
+// Any of them may have a spool. Those that have none soon leave the list.
+void Plan::list_earlier_sources() {
+  const EarlierSources places = std::exchange(earlier, {});
+  if (bridge_s != 0 || !listed.empty() || state == RunState::done) return;
+  const Listing active = is_logging(state) ? Listing::listening : Listing::closing;
+  for (const auto& [feed, source] : options.sources) {
+    if (!has_receiver(feed) || feed >= logs.size() || logs[feed].tail.ensemble.members.empty()) continue;
+    std::map<MachineId, Listing>& list = listed[feed];
+    list[logs[feed].tail.head()] = active;
+    if (places.second.contains(feed)) list[places.second.at(feed)] = active;
+    if (places.third.contains(feed)) list[places.third.at(feed)] = active;
+    if (!places.former.contains(feed)) continue;
+    for (const MachineId id : places.former.at(feed)) list.try_emplace(id, Listing::closing);
+  }
 }
 
 Round Plan::rounds_due(LogId feed, Round read, Duration schedule_age) const {
@@ -199,12 +212,10 @@ void check_plan(const Plan& plan) {
   well_formed(known(plan.placement) && known(plan.home), "a plan that puts a node on no machine");
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
   well_formed(plan.displaced.empty() || *plan.displaced.rbegin() < plan.home.size(), "a plan that displaces no node");
-  for (const auto* places : {&plan.standbys, &plan.reserves}) {
-    for (const auto& [feed, machine] : *places)
-      well_formed(feed < plan.logs.size() && machine < plan.machines.size(), "a plan with a standby on no machine");
+  for (const auto& [feed, list] : plan.listed) {
+    well_formed(feed < plan.logs.size() && (list.empty() || list.rbegin()->first < plan.machines.size()),
+                "a plan with a receiver on no machine");
   }
-  for (const auto& [feed, ids] : plan.former_sources)
-    well_formed(feed < plan.logs.size() && known({ids.begin(), ids.end()}), "a plan with a source on no machine");
   well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");

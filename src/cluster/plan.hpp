@@ -99,6 +99,14 @@ struct Erased : Versions {
   bool operator==(const Erased&) const = default;
 };
 
+// Where receivers ran, in plans that were stored before there was a list. It is empty in any plan that is in use.
+struct EarlierSources {
+  std::map<LogId, MachineId> second;
+  std::map<LogId, MachineId> third;
+  std::map<LogId, std::set<MachineId>> former;
+  bool operator==(const EarlierSources&) const = default;
+};
+
 // Its machines are a copy of the cluster's, and are not encoded with it.
 struct Plan : Directory {
   std::string name;
@@ -123,8 +131,6 @@ struct Plan : Directory {
   std::vector<std::vector<Round>> retained;  // By part: older checkpoints, kept since their input has been trimmed.
   std::vector<MachineId> placement;          // By node.
   std::vector<MachineId> home;               // By node: where it runs when all is well.
-  std::map<LogId, MachineId> standbys;       // Where a second source runs, and so where the head goes next.
-  std::map<LogId, MachineId> reserves;       // Where a third runs, for as long as the standby is not warm.
   std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began, or the run ended.
   Peaks peaks;                  // Those whose machines may lose them: of writers that have moved, and all at the end.
   std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
@@ -160,24 +166,25 @@ struct Plan : Directory {
   bool host_was_rescheduled = false;          // Of a guest, whose schedule is its host's.
   HostLineage as_host;
   GuestLineage as_guest;
-  std::map<LogId, std::set<MachineId>> former_sources;  // Kept running, since they may have what the head lacks.
-  std::uint64_t stopped_at = 0;                         // The number of the last such order, even if it had ended.
-  std::uint64_t under_way_since = 0;                    // The number of the submission that began or resumed it.
-  std::uint64_t idle_orders = 0;                        // How many have found nothing to do.
+  std::uint64_t stopped_at = 0;       // The number of the last such order, even if it had ended.
+  std::uint64_t under_way_since = 0;  // The number of the submission that began or resumed it.
+  std::uint64_t idle_orders = 0;      // How many have found nothing to do.
   // By feed that has a receiver: the machines that may have samples which its log lacks.
   std::map<LogId, std::map<MachineId, Listing>> listed;
+  std::uint32_t bridge_s = 0;  // For how long the receivers have room to wait; 0 until some have been listed.
+  EarlierSources earlier;
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
-            may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule,
-            source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host, as_guest,
-            former_sources, stopped_at, under_way_since, idle_orders, listed)
+            may_lack_graph, earlier.second, numbering, furthest, flagged, earlier.third, hangs, first_submitted_at,
+            kept_schedule, source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host,
+            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
                     least_epoch_number, switched_at, forked_from, lender_stamp, leaves_a_fork, is_confirmed,
-                    submitted_in, standbys)
+                    submitted_in, earlier.second)
   void fill_in();
   bool operator==(const Plan&) const = default;
 
@@ -206,13 +213,10 @@ struct Plan : Directory {
   std::vector<Round> first_cuts() const;
   // Those whose records are worth keeping, since some log still has the rounds at their ends.
   RoundSet stretches_wanted() const;
-  MachineId standby_of(LogId log) const { return standbys.contains(log) ? standbys.at(log) : kNoMachine; }
-  MachineId reserve_of(LogId log) const { return reserves.contains(log) ? reserves.at(log) : kNoMachine; }
-  std::vector<MachineId> standing_by(LogId log) const;  // The standby, the reserve and the former sources.
-  bool stands_by(MachineId id, LogId log) const;
-  bool has_other_sources(LogId log) const {
-    return standbys.contains(log) || reserves.contains(log) || former_sources.contains(log);
-  }
+  bool has_receiver(LogId feed) const;
+  std::optional<Listing> listing(LogId feed, MachineId id) const;
+  // To be called on a stored plan, once it has its logs.
+  void list_earlier_sources();
   // What the cluster starts to supply a feed, or null. Audits, replays and imports have their input already.
   const Source* source_of(const Graph& graph, LogId feed) const;
   // How far a source that can wait is to have got: on schedule, and not much beyond the round that readers have `read`.

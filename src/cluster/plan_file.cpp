@@ -44,6 +44,7 @@ std::optional<PlanFile> decode_plan_file(const Buffer& bytes) {
     is_earlier = format_of_record(content->cluster) == kEarlierRecordFormat;
     PlanFile file{decode_record(content->cluster), decode<Plan>(content->plan), is_earlier, content->machine};
     file.plan.machines = file.cluster.machines;
+    file.plan.list_earlier_sources();
     check_plan(file.plan);
     return file;
   } catch (const Malformed&) {

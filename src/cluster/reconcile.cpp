@@ -276,10 +276,8 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   plan.may_lack_graph = false;
   renumber(plan.placement);
   renumber(plan.home);
-  for (auto& [feed, machine] : plan.standbys) machine = ids[machine];
-  for (auto& [feed, machine] : plan.reserves) machine = ids[machine];
-  for (auto& [feed, machines] : plan.former_sources) {
-    for (const MachineId machine : std::exchange(machines, {})) machines.insert(ids[machine]);
+  for (auto& [feed, list] : plan.listed) {
+    for (const auto& [machine, listing] : std::exchange(list, {})) list[ids[machine]] = listing;
   }
   for (LogLayout& log : plan.logs) {
     for (Segment& segment : log.sealed) renumber_each(segment.holders);

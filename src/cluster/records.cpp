@@ -110,6 +110,7 @@ std::optional<Plan> from_records(RunId run, const RecordHash& digest, const Reco
       record.plan.logs.push_back(join(find<LogRecord>(records, prefix, "log-", log), prefix, records));
     }
     if (!record.peaks.empty()) record.plan.peaks = find<Peaks>(records, prefix, "peaks-", record.peaks);
+    record.plan.list_earlier_sources();
     return std::move(record.plan);
   } catch (const Malformed&) {
     return std::nullopt;

@@ -118,6 +118,22 @@ Json to_json(const Status& status, const NodeStatus& node) {
           {"clock", explain(report.steering)}};
 }
 
+Json to_json(const Status& status, const ReceiverStatus& receiver) {
+  constexpr std::array kReceptions{"closed", "absent", "silent", "hearing"};
+  const ReceiverReport& report = receiver.report;
+  const auto span = [](Rounds rounds) { return rounds.empty() ? Json() : Json::array({rounds.first, rounds.end}); };
+  return {{"machine", status.machines.at(receiver.machine).machine.name},
+          {"listening", receiver.listing == Listing::listening},
+          {"state", kReceptions.at(static_cast<std::size_t>(report.reception))},
+          {"pid", report.pid},
+          {"lossy", report.is_lossy},
+          {"unlogged", span(report.unlogged)},
+          {"unlogged_bytes", report.unlogged_bytes},
+          {"kept", span(report.kept)},
+          {"kept_bytes", report.kept_bytes},
+          {"dropped_bytes", report.dropped_bytes}};
+}
+
 Json to_json(const Status& status, const LogStatus& log) {
   Json json = {{"name", log.name},
                {log.is_feed ? "acked" : "saved", log.committed},
@@ -133,6 +149,9 @@ Json to_json(const Status& status, const LogStatus& log) {
   json["silent"] = log.is_silent;
   json["source_pid"] = log.source_pid;
   json["standby"] = log.standby == kNoMachine ? Json() : Json(status.machines[log.standby].machine.name);
+  json["unlogged_s"] = log.unlogged_s;
+  json["receivers"] = Json::array();
+  for (const ReceiverStatus& receiver : log.receivers) json["receivers"].push_back(to_json(status, receiver));
   return json;
 }
 
@@ -143,6 +162,22 @@ std::string describe_flags(const Status& status) {
   const LogStatus& worst = *std::ranges::max_element(status.logs, {}, &LogStatus::flagged);
   return fmt::format("flagged, for want of samples: {} rounds of feed {}{}\n", worst.flagged, worst.name,
                      all > worst.flagged ? fmt::format(", and {} of others", all - worst.flagged) : "");
+}
+
+// Samples that reached a machine, and are not in the log.
+std::string describe_leftovers(const Status& status) {
+  std::vector<std::string> kept;
+  std::vector<std::string> dropped;
+  for (const LogStatus& log : status.logs) {
+    for (const auto& [id, listing, report] : log.receivers) {
+      const std::string whose = fmt::format("of feed {} on {}", log.name, status.machines.at(id).machine.name);
+      if (report.kept_bytes > 0)
+        kept.push_back(fmt::format("rounds {} up to {} {}", report.kept.first, report.kept.end, whose));
+      if (report.dropped_bytes > 0) dropped.push_back(fmt::format("{} bytes {}", report.dropped_bytes, whose));
+    }
+  }
+  return (kept.empty() ? "" : fmt::format("samples kept, which the log did not take: {}\n", first_few(kept))) +
+         (dropped.empty() ? "" : fmt::format("samples dropped, for want of room: {}\n", first_few(dropped)));
 }
 
 // A line for each thing that some clock is doing.
@@ -173,6 +208,8 @@ void Status::check() const {
     well_formed(log.node < nodes.size(), "a log of no node");
     well_formed(log.machines.size() >= 2, "a log on fewer than two machines");
     well_formed(log.standby == kNoMachine || log.standby < machines.size(), "a standby on no machine");
+    for (const ReceiverStatus& each : log.receivers)
+      well_formed(each.machine < machines.size() && each.report.reception <= Reception::hearing, "an odd receiver");
     for (const MachineId id : log.machines) well_formed(id < machines.size(), "a log on no machine");
   }
   well_formed(!findings.first || findings.first->node < nodes.size(), "a difference in no node");
@@ -259,6 +296,7 @@ std::string to_json(const Status& status) {
             {"failure", status.failure},
             {"logging", is_logging(status.state)},
             {"room_ends_in_s", status.room_s ? Json(*status.room_s) : Json()},
+            {"bridge_s", status.bridge_s},
             {"problems", status.problems},
             {"coordinator", status.coordinator},
             {"rewinds", std::max(status.generation, 1U) - 1},
@@ -365,7 +403,7 @@ std::string to_text(const Status& status) {
         fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
                     log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
   }
-  text += describe_flags(status);
+  text += describe_flags(status) + describe_leftovers(status);
   for (const MachineStatus& each : status.machines) {
     if (each.standing != Standing::drained) continue;
     text += fmt::format("machine {} is {}{}\n", each.machine.name,

@@ -39,6 +39,14 @@ struct LinkStatus {
   TL_FIELDS(spec, occupancy, peak, id)
 };
 
+// A machine that is listed for a feed, or has kept or dropped some of its samples.
+struct ReceiverStatus {
+  MachineId machine = 0;
+  Listing listing = Listing::closing;
+  ReceiverReport report;  // It is `absent` while the machine says nothing.
+  TL_FIELDS(machine, listing, report)
+};
+
 struct LogStatus {
   std::string name;
   bool is_feed = false;
@@ -53,13 +61,15 @@ struct LogStatus {
   Epoch epoch = 0;                 // In which `committed` was reached.
   RoundSet pinned;                 // Before `trimmed`.
   Round flagged = 0;               // At least so many of a feed's rounds have flags for samples that nobody could send.
-  int source_pid = 0;              // On the head's machine.
-  MachineId standby = kNoMachine;  // Once it is warm.
+  int source_pid = 0;              // On the head's machine, or else of a receiver that is not the standby.
+  MachineId standby = kNoMachine;  // A second machine that hears, and has all that the log lacks.
   bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
   bool awaits_graph = false;       // Likewise: its disks take no more until the graph has read it.
   bool is_silent = false;          // It gets no samples, while other feeds do.
+  std::vector<ReceiverStatus> receivers;
+  double unlogged_s = 0;  // For how long some of their samples have waited.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph, is_silent)
+            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph, is_silent, receivers, unlogged_s)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };
@@ -121,10 +131,11 @@ struct Status {
   Round sampled = kForever;      // How many rounds of input there can be by now.
   bool expiring = false;         // It is about to outlast its graph.
   bool is_redundant = false;     // All that any run needs has been seen on enough machines and racks, standbys too.
+  std::uint32_t bridge_s = 0;    // For how long its receivers have room to wait, if it has any.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
             kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
-            room_s, sampled, expiring, is_redundant, link_count)
+            room_s, sampled, expiring, is_redundant, link_count, bridge_s)
 
   void check() const;
 

@@ -20,7 +20,13 @@ struct Source {
   bool standby = false;  // Of a receiver: a second machine can hear the same stream, and so is made to listen.
   SourceKind kind = SourceKind::command;
   TL_FIELDS(command, standby, kind)
+  TL_EARLIER_FIELDS(command, standby)
+  void fill_in() { kind = from_command(command).kind; }
   bool operator==(const Source&) const = default;
+
+  // For a graph file or a stored plan that does not say the kind; nothing else looks into a command. It is a receiver
+  // if it runs `tidelock receive` with --listen, and has a standby if it listens to a multicast group.
+  static Source from_command(std::string command);
 };
 
 using SourcesByFeed = std::map<LogId, Source>;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <regex>
 #include <set>
 
 #include "core/checksum.hpp"
@@ -96,14 +95,6 @@ std::string describe(Count count) {
   return fmt::format("{} to {}", count.min, count.max);
 }
 
-// Every machine can hear a multicast group, so such a source has a standby by default. The loss of a head's machine
-// then flags no samples, against up to 0.55 s of them. For any other it is off, since a second may not get the same
-// stream; turn it on if it does. See journal/observatory/sources.md.
-bool joins_a_group(const std::string& command) {
-  static const std::regex kGroup(R"(--listen[=\s\\'"]{1,80}((22[4-9]|23\d)\.|\[ff[\da-f]{2}:))", std::regex::icase);
-  return std::regex_search(command, kGroup);
-}
-
 class GraphReader {
  public:
   explicit GraphReader(const Catalog& catalog) : catalog_(catalog) {}
@@ -138,7 +129,7 @@ class GraphReader {
 
  private:
   void add_node(const Section& section, const Section& shared) {
-    section.allow_only({"name", "stage", "params", "machine", "source", "standby", "frame"});
+    section.allow_only({"name", "stage", "params", "machine", "source", "receiver", "standby", "frame"});
     NodeSpec node{.name = section.name("name"), .stage = section.text("stage")};
     if (!node_ids_.emplace(node.name, graph_.nodes.size()).second) {
       section.fail("name", fmt::format("there is already a node named '{}'", node.name), "rename one of them");
@@ -248,18 +239,24 @@ class GraphReader {
 
   void add_source(NodeId id, const Section& section) {
     const NodeSpec& node = graph_.nodes[id];
-    if (!section.has("source")) {
-      if (section.has("standby")) section.fail("standby", "there is no source to stand by", "add source = COMMAND");
+    const char* key = section.has("receiver") ? "receiver" : "source";
+    if (!section.has(key)) {
+      if (section.has("standby")) section.fail("standby", "there is no source to stand by", "add receiver = COMMAND");
       return;
     }
+    if (section.has("receiver") && section.has("source"))
+      section.fail(key, fmt::format("'{}' has both a source and a receiver", node.name), "remove one of them");
     if (node.stage != kFeedStage)
-      section.fail("source", fmt::format("'{}' is no input node, so it has no source", node.name), "remove it");
+      section.fail(key, fmt::format("'{}' is no input node, so it has no {}", node.name, key), "remove it");
     if (node.is_attended())
-      section.fail("source", fmt::format("'{}' is attended, and that is its source", node.name), "remove one of them");
-    const std::string command = section.text("source");
-    const Source source{command, std::get<bool>(section.value({"standby", Kind::boolean, joins_a_group(command)}))};
+      section.fail(key, fmt::format("'{}' is attended, and that is its source", node.name), "remove one of them");
+    Source source = Source::from_command(section.text(key));
+    if (section.has("receiver")) source.kind = SourceKind::receiver;
+    source.standby = std::get<bool>(section.value({"standby", Kind::boolean, source.standby}));
     if (source.command.find_first_not_of(" \t\n") == std::string::npos)
-      section.fail("source", "the source is empty", "give a command, or remove it");
+      section.fail(key, fmt::format("the {} is empty", key), "give a command, or remove it");
+    if (section.has("receiver") && source.command.find("{from}") != std::string::npos)
+      section.fail(key, "a receiver is not told where the log ends", "remove {from}, or make it a source");
     graph_.sources[static_cast<LogId>(graph_.feeds.size() - 1)] = source;
   }
 

@@ -119,6 +119,24 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
            total([](const LogStatus& log) { return int{!log.open}; }));
   out.each("flagged_rounds_total", "Rounds of feeds that have flags for samples that nobody could send.", runs,
            total([](const LogStatus& log) { return log.flagged; }));
+  out.each("bridge_seconds", "For how long the receivers have room to wait; 0 if there are none.", runs,
+           &Status::bridge_s);
+  out.each(
+      "unlogged_seconds", "For how long the oldest sample has waited on a receiver.", runs, [](const Status& status) {
+        return status.logs.empty() ? 0 : std::ranges::max_element(status.logs, {}, &LogStatus::unlogged_s)->unlogged_s;
+      });
+  const auto of_receivers = [&](std::uint64_t ReceiverReport::*bytes) {
+    return total([bytes](const LogStatus& log) {
+      std::uint64_t sum = 0;
+      for (const ReceiverStatus& each : log.receivers) sum += each.report.*bytes;
+      return sum;
+    });
+  };
+  out.each("unlogged_bytes", "Samples that wait on receivers.", runs, of_receivers(&ReceiverReport::unlogged_bytes));
+  out.each("kept_bytes", "Samples that the logs did not take, and that receivers keep.", runs,
+           of_receivers(&ReceiverReport::kept_bytes));
+  out.each("dropped_bytes", "Samples that receivers gave up for want of room.", runs,
+           of_receivers(&ReceiverReport::dropped_bytes));
   out.family("silent_feeds", "gauge", "Feeds that get no samples while others do. A label names the first few.");
   for (const auto& [labels, status] : runs) {
     const std::vector<std::string> names = status->silent_feeds();

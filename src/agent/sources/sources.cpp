@@ -60,7 +60,7 @@ void Sources::drop_spools() {
     const auto& [feed, number] = spool;
     if (plan_.unproven || feed >= plan_.logs.size()) return false;
     const bool goes_on_elsewhere = is_logging(plan_.state) && plan_.logs[feed].tail.state == TailState::open &&
-                                   !is_head(feed) && !plan_.stands_by(access_.self, feed);
+                                   !is_head(feed) && !plan_.listing(feed, access_.self);
     if (!goes_on_elsewhere && plan_.state != RunState::done) return false;
     host_.remove_spool(spool_path(feed, number));
     unclaimed_spools_.erase(feed);
@@ -78,7 +78,7 @@ void Sources::note_other_runs(const ClusterMap& map) {
       if (feed >= other.logs.size() || other.logs[feed].borrowed) continue;
       const Tail& tail = other.logs[feed].tail;
       if (other.options.is_original() && tail.state == TailState::open &&
-          (is_here(tail.head()) || std::ranges::any_of(other.standing_by(feed), is_here)))
+          (is_here(tail.head()) || std::ranges::any_of(std::vector<MachineId>{}, is_here)))
         others_addresses_.insert(exclusive_address(source.command));
     }
   }
@@ -97,8 +97,7 @@ void Sources::follow(const Graph& graph) {
   start_time_ = start_time_of(graph);
   std::vector<Job> wanted;
   for (LogId feed = 0; is_logging(plan_.state) && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
-    const Source* source =
-        is_head(feed) || plan_.stands_by(access_.self, feed) ? plan_.source_of(graph, feed) : nullptr;
+    const Source* source = is_head(feed) || plan_.listing(feed, access_.self) ? plan_.source_of(graph, feed) : nullptr;
     if (source == nullptr) continue;
     if (!plan_.options.synthetic) {
       wanted.push_back({source->command, {}, 0, !plan_.options.sources.contains(feed)});
@@ -133,8 +132,8 @@ void Sources::follow(const Graph& graph) {
 bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   if (state.is_dismissed || !is_logging(plan_.state) || plan_.options.synthetic ||
-      !plan_.options.sources.contains(feed) || !(is_head(feed) || plan_.stands_by(access_.self, feed)) ||
-      !plan_.standbys.contains(feed) || !state.process)
+      !plan_.options.sources.contains(feed) || !(is_head(feed) || plan_.listing(feed, access_.self)) ||
+      !plan_.listed.contains(feed) || !state.process)
     return false;
   // A standby that has what the head lacks is about to be the head. One that says nothing may, if it was the head.
   const bool holds_rounds = state.process->warmth() >= Warmth::deaf && !state.process->held().empty();
@@ -162,7 +161,7 @@ bool Sources::is_mute(const Job& job, const State& state) const {
 // goes to the standby.
 void Sources::make_way_for_standby(const Job& job, const State& state) {
   const LogId feed = job.feeds.front();
-  if (!state.process || !is_head(feed) || !plan_.standbys.contains(feed)) return;
+  if (!state.process || !is_head(feed) || !plan_.listed.contains(feed)) return;
   for (auto& [next, successor] : jobs_) {
     if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
     successor.follows_a_receiver = is_receiving(job, state);
@@ -221,8 +220,8 @@ void Sources::adopt(Jobs receivers) {
 // For what it holds. A new one would hold nothing unless there is a spool, and nobody may have promised that it can run
 // twice.
 bool Sources::is_only_kept(LogId feed) const {
-  const bool has_a_place = plan_.standby_of(feed) == access_.self || plan_.reserve_of(feed) == access_.self;
-  return !is_head(feed) && !(has_a_place && plan_.standbys.contains(feed));
+  const bool has_a_place = plan_.listing(feed, access_.self) == Listing::listening;
+  return !is_head(feed) && !(has_a_place && plan_.listed.contains(feed));
 }
 
 bool Sources::may_start(const Job& job, const State& state) const {
@@ -379,8 +378,8 @@ void Sources::note_failure(const Job& job, State& state, std::string failure) {
   state.failure = std::move(failure);
   if (state.has_held && is_only_kept(job.feeds.front())) unclaimed_spools_.insert(job.feeds.front());
   // A new receiver would flag the time between, for which a standby has the samples.
-  const bool is_head_standby = plan_.standby_of(job.feeds.front()) == access_.self;  // The head has only just come.
-  const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front()) && !is_head_standby;
+  const bool is_head_standby = false;  // The head has only just come.
+  const bool has_standby = is_head(job.feeds.front()) && plan_.listed.contains(job.feeds.front()) && !is_head_standby;
   state.pause = std::clamp(2 * state.pause, has_standby ? kWarmUp : kLeastPause, kLongestPause);
   state.restart_at = access_.loop.now() + state.pause;
 }

@@ -10,6 +10,17 @@
 
 namespace tidelock::cli {
 
+// Not when the file is read, since an archive's graph must open whatever its sources were. Throws BadInput.
+inline void check_standbys(const Graph& graph, const SourcesByFeed& sources) {
+  for (const auto& [feed, source] : sources) {
+    if (source.kind == SourceKind::receiver || !source.standby) continue;
+    throw BadInput(fmt::format(
+        "feed {} has a standby, and only a receiver can; if its command runs `tidelock receive`, write `receiver =` "
+        "for `source =`, and otherwise add `standby = false`",
+        graph.log(feed).name));
+  }
+}
+
 // Must stay where it is from add_to() until the options are parsed.
 struct RunFlags {
   RunOptions options;
@@ -41,6 +52,13 @@ struct RunFlags {
                    "Delete all but the latest N rounds of input and output (default: keep all)")
         ->type_name("N")
         ->check(is_round());
+    app.add_option("--bridge", options.bridge_s,
+                   "Keep room for receivers to wait so long, such as 90s, 30m or 2h (default: an hour, or a tenth of "
+                   "the free disk)")
+        ->check(CLI::Range(1, 1'000'000'000).description(""))
+        ->transform(CLI::AsNumberWithUnit(std::map<std::string, std::uint32_t>{{"s", 1}, {"m", 60}, {"h", 3600}})
+                        .description(""))
+        ->type_name("TIME");
     app.add_option("--checkpoint-every", options.stride,
                    "Keep a checkpoint for audits every N rounds (default: about 1 s)")
         ->type_name("N")
@@ -57,6 +75,7 @@ struct RunFlags {
       throw BadInput("--rate must be a positive number of rounds per second, or max");
     }
     if (amend) amend(resolved);
+    if (!resolved.synthetic) check_standbys(graph, resolved.sources);
     if (const auto expiry = expiry_of(graph, resolved.rounds)) fmt::print(stderr, "{}\n", expiry->warning);
     return resolved;
   }

@@ -55,6 +55,7 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::stri
     if (options.run.rate.empty()) run.clock.rate = old.clock.rate;
     if (run.retain == kForever) run.retain = old.retain;
     if (run.stride == 0) run.stride = old.stride;
+    if (!run.bridge_s) run.bridge_s = old.bridge_s;
     if (!run.synthetic) run.synthetic = old.synthetic;
     run.sources = session.view().plan().options.sources;
     run.fixed_heads |= old.fixed_heads;

@@ -91,6 +91,11 @@ class RunReports {
   const SourceReport* source(MachineId id, LogId feed) const {
     return latest(id) == nullptr ? nullptr : latest(id)->source(feed);
   }
+  const ReceiverReport* receiver(MachineId id, LogId feed) const {
+    if (latest(id) == nullptr) return nullptr;
+    const auto found = std::ranges::find(latest(id)->receivers, feed, &ReceiverReport::feed);
+    return found != latest(id)->receivers.end() ? &*found : nullptr;
+  }
   RunReports of_run(RunId other) const { return {detector_, cluster_, other}; }
   // The same reports, but all count as current. That is good enough for status, which then does not flicker.
   RunReports lenient() const {

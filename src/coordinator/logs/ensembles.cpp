@@ -63,7 +63,7 @@ Account& Ensembles::account() {
   return *account_;
 }
 
-Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_needed, MachineId laggard) {
+Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, MachineId laggard) {
   for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
   Ensemble ensemble{.code = code_for(log, seats_for(log))};
@@ -78,7 +78,7 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_neede
     if (others.width(log.is_feed, in_service_) < ensemble.code.n) avoided.clear();
   }
   const auto fits = [&](MachineId id) {
-    return id == beside ? is_needed || may_lead(log, id) : !avoided.contains(id) && may_follow(log, id);
+    return id == beside ? may_lead(log, id) : !avoided.contains(id) && may_follow(log, id);
   };
   for (const MachineId id : account().add_ensemble(log.frame_bytes, ensemble.code, wished, fits))
     ensemble.members.push_back(plan_.member(id));
@@ -95,14 +95,14 @@ bool Ensembles::outlasts_its_followers(const LogLayout& log, const Holding* head
   return answers(ensemble.head()) && std::ranges::count_if(ensemble.members, answers) >= ensemble.code.w;
 }
 
-bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_needed, const Holding* head) const {
+bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, const Holding* head) const {
   const Tail& tail = log.tail;
   if (is_too_weak(log) && !can_open(log) && !reports_.calling_roll()) return true;
   const MachineId laggard = head != nullptr ? head->laggard : kNoMachine;
   const auto serves = [&](const Member& member) {
     const MachineId id = member.machine;
     const bool is_bad_here = is_bad(log, id) || (id == tail.head() && !may_lead(log, id) && reports_.takes_work(id));
-    return plan_.is_present(member) && id != laggard && (!is_bad_here || (is_needed && id == beside));
+    return plan_.is_present(member) && id != laggard && !is_bad_here;
   };
   // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
   const bool follows_node = tail.head() != beside && may_lead(log, beside) && reports_.is_calm();

@@ -17,12 +17,11 @@ class Ensembles {
   Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
-  // With `is_needed` the head is on that machine, even if it is leaving or short of disk. A `laggard` is left out if
-  // another can take its place.
-  Ensemble choose(const LogLayout& log, MachineId beside, bool is_needed = false, MachineId laggard = kNoMachine);
+  // A `laggard` is left out if another can take its place.
+  Ensemble choose(const LogLayout& log, MachineId beside, MachineId laggard = kNoMachine);
   // Whether the tail has to stop, because too few members can go on or the head should move. `head` is the head's last
   // word, if any.
-  bool needs_seal(const LogLayout& log, MachineId beside, bool is_needed, const Holding* head) const;
+  bool needs_seal(const LogLayout& log, MachineId beside, const Holding* head) const;
   // Whether a follower has gone or should, or there are machines for an ensemble that is wide enough to be worth a new
   // epoch.
   bool wants_successor(const LogLayout& log) const;

@@ -97,16 +97,12 @@ void LogSteering::watch(LogId log, bool wanted) {
   Tail& tail = plan_.logs[log].tail;
   const Holding* head = reports_.holding(tail.head(), log);
   // A node that is about to be placed afresh is not worth following.
-  const MachineId place = beside(log);
-  const MachineId node = (plan_.halted && !plan_.ended()) || !plan_.expects_more(log) ? tail.head() : place;
-  // A head that has waited for its standby leaves without waiting for calm.
-  const bool stays = place == tail.head() && is_needed(place, log);
+  const MachineId node = (plan_.halted && !plan_.ended()) || !plan_.expects_more(log) ? tail.head() : beside(log);
   // The head may not have seen the latest plan, but what it says of a quorum's progress is no less true for that.
   std::optional<Holding> word;
   const Holding* last = head != nullptr ? head : reports_.lenient().holding(tail.head(), log);
   if (head == nullptr && last != nullptr) word = {.committed = last->committed, .overdue_end = last->overdue_end};
-  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node, stays, word ? &*word : head) ||
-      must_hand_over(plan_, reports_, log)) {
+  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node, word ? &*word : head)) {
     tail.state = TailState::sealing;
     return;
   }
@@ -144,7 +140,7 @@ bool LogSteering::has_no_damage(LogId log, Rounds rounds) const {
 
 void LogSteering::name_successor(LogId log, MachineId laggard) {
   Tail& tail = plan_.logs[log].tail;
-  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), is_needed(tail.head(), log), laggard);
+  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), laggard);
   if (ensemble.head() != tail.ensemble.head() || ensemble.includes(laggard))
     return void(tail.state = TailState::sealing);
   tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
@@ -184,8 +180,7 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
   if (!ensembles_.can_open(layout)) return;
-  const MachineId place = beside(log);
-  layout.tail.ensemble = ensembles_.choose(layout, place, is_needed(place, log));
+  layout.tail.ensemble = ensembles_.choose(layout, beside(log));
   layout.tail.epoch = epoch_numbered(number_of(layout.tail.epoch));
   layout.tail.opened = this_moment(log);
   layout.tail.state = TailState::open;

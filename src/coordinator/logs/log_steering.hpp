@@ -3,7 +3,6 @@
 #pragma once
 
 #include "coordinator/facts/progress.hpp"
-#include "coordinator/feeds/standbys.hpp"
 #include "coordinator/logs/seal.hpp"
 #include "coordinator/logs/segment_steering.hpp"
 
@@ -30,8 +29,7 @@ class LogSteering {
   const CopiesByMachine& pressing_repairs() const { return segments_.pressing_repairs; }
 
  private:
-  MachineId beside(LogId log) const { return place_for_head(plan_, graph_, reports_, log); }
-  bool is_needed(MachineId id, LogId log) const { return has_samples(plan_, reports_, id, log); }
+  MachineId beside(LogId log) const { return plan_.placement[graph_.log(log).node]; }
   void take_back(LogId log);
   void watch(LogId log, bool wanted);
   bool has_no_damage(LogId log, Rounds rounds) const;

@@ -19,6 +19,7 @@ class Lister {
   }
 
   void list_logs(const Progress& progress);
+  void list_samples(const RunSteering& run);
   void list_checkpoints(const RunSteering& run);
   void list_records(const RunSteering& run);
   void list_nodes();
@@ -62,12 +63,6 @@ void Lister::list_logs(const Progress& progress) {
     const LogLayout& layout = plan_.logs[log];
     Whereabouts seen{is_complete(layout, list_.logs.emplace_back(count_log(plan_, reports_, progress, log)))};
     for (const Holder& holder : layout.tail.as_segment().holders) seen.holders.add(holder.machine);
-    // A standby that is leaving is kept until the next is warm, unless that one is in trouble.
-    for (const MachineId kept : plan_.standing_by(log)) {
-      if (!plan_.standbys.contains(log) || kept == plan_.standby_of(log)) continue;
-      const SourceReport* next = reports_.source(plan_.standby_of(log), log);
-      if (next == nullptr || (next->failure.empty() && !next->stays_deaf)) seen.holders.add(kept);
-    }
     for (const Segment& segment : layout.sealed) {
       for (const Holder& holder : segment.holders) seen.holders.add(holder.machine);
     }
@@ -83,6 +78,23 @@ void Lister::list_logs(const Progress& progress) {
     }
     need(Need::Kind::log, std::move(seen), layout.title());
     list_.needs.back().may_have_lost_rounds = std::move(for_good);
+  }
+}
+
+// Samples are on their way to the log all the time. They lack it only once they have waited, or if nothing will log
+// them.
+void Lister::list_samples(const RunSteering& run) {
+  for (const auto& [feed, list] : plan_.listed) {
+    const bool is_late = !is_logging(plan_.state) || run.listeners().waited(feed) > Listeners::kPatience;
+    Need need{Need::Kind::samples, Finding::met, {}, plan_.logs[feed].title()};
+    for (const auto& [id, listing] : list) {
+      const ReceiverReport* report = reports_.receiver(id, feed);
+      const bool has_some = report != nullptr && has_unlogged_rounds(*report, run.progress().committed(feed));
+      if (has_some || listing == Listing::listening || report == nullptr || report->reception != Reception::closed)
+        need.relies_on.add(id);
+      if (has_some && is_late) need.finding = Finding::lacking;
+    }
+    list_.needs.push_back(std::move(need));
   }
 }
 
@@ -192,6 +204,7 @@ RunNeeds needs_of(const Plan& plan, const ClusterRecord& cluster, const RunRepor
   } else {
     list.is_counted = true;
     lister.list_logs(steering->progress());
+    lister.list_samples(*steering);
     lister.list_checkpoints(*steering);
     lister.list_records(*steering);
     lister.list_nodes();

@@ -22,6 +22,7 @@ enum class Finding : std::uint8_t {
 struct Need {
   enum class Kind : std::uint8_t {
     log,             // The rounds that it keeps.
+    samples,         // Of a feed, which its receivers have and its log lacks.
     start,           // Some checkpoint to go on from, now.
     checkpoint,      // One to resume from, or an old one to compute output again from.
     pin_checkpoint,  // The record that a pin starts from,

@@ -3,7 +3,6 @@
 #include "cluster/checked_rounds.hpp"
 #include "cluster/records.hpp"
 #include "coordinator/facts/survey.hpp"
-#include "coordinator/feeds/standbys.hpp"
 #include "coordinator/runs/reruns.hpp"
 
 namespace tidelock {
@@ -21,6 +20,7 @@ void keep_to_graph(RunReport& report, const Graph& graph) {
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph.log_count(), "an unknown log");
   for (const auto& [feed, end] : report.fetched) well_formed(graph.is_feed(feed) && end < kForever, "an unknown feed");
   for (const SourceReport& source : report.sources) well_formed(graph.is_feed(source.feed), "a source of no feed");
+  for (const ReceiverReport& each : report.receivers) well_formed(graph.is_feed(each.feed), "a receiver of no feed");
   well_formed(!report.difference || report.difference->node < graph.nodes.size(), "a difference in no node");
   std::erase_if(report.former_processes, [&](const auto& count) { return count.first >= graph.nodes.size(); });
   std::erase_if(report.spoiled, [&](NodeId id) { return id >= graph.nodes.size(); });
@@ -182,7 +182,6 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   if (machine < room_to_leave_.size()) directive.room_to_leave = room_to_leave_[machine];
   if (unfit_repairs_.contains(machine)) directive.unfit_repairs = unfit_repairs_.at(machine);
   directive.committed = committed_without_heads(plan, steering_->graph(), reports, machine);
-  directive.restarts = sources_to_restart(plan, reports, machine);
   if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);
   if (const CopiesByMachine& repairs = steering_->pressing_repairs(); repairs.contains(machine))
     directive.pressing_repairs = repairs.at(machine);

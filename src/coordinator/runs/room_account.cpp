@@ -79,6 +79,12 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
         growth.unread_bytes += each * rounds_between(run.progress().furthest[run.graph().log(id).node], end);
     }
   }
+  // The receivers' files are not trimmed, and take their room all through a wait.
+  const std::vector<double> bridges = bridge_bytes(plan, run.graph());
+  for (MachineId id = 0; id < growths.size(); ++id) {
+    for (double Growth::*bytes : {&Growth::vital_bytes, &Growth::most_bytes, &Growth::soon_bytes})
+      growths[id].*bytes += bridges[id];
+  }
   return growths;
 }
 

@@ -31,6 +31,14 @@ bool is_no_longer_done(const Plan& plan) {
   return plan.state == RunState::done && !plan.unproven && std::ranges::any_of(plan.logs, ends_short);
 }
 
+void note_what_sources_left(Plan& plan, const Graph& graph, const RunReports& reports) {
+  for (LogId feed = 0; plan.under_way() && graph.is_feed(feed); ++feed) {
+    const Tail& tail = plan.logs[feed].tail;
+    const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
+    if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
+  }
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
@@ -74,6 +82,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   cuts_.set_mends(recomputation_.mends(plan));
   cuts_.update(plan, reports, progress_, stretches_.shelves(), ties.cuts,
                ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
+  listeners_.steer(plan, *graph_, reports, progress_, loop_.now());
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
@@ -137,8 +146,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   }
   for (const LogId feed : ties.stale_feeds) logs.renew(feed);
   pressing_repairs_ = logs.pressing_repairs();
-  waiting_feeds_.update(plan, loop_.now());
-  steer_standbys(plan, *graph_, reports, waiting_feeds_);
+  note_what_sources_left(plan, *graph_, reports);
 }
 
 // The plan is on the disks, so these counts outlast etcd. A dead antenna adds to them in every round, hence the pause.

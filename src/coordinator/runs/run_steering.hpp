@@ -7,6 +7,7 @@
 #include "coordinator/checkpoints/stretch_keeper.hpp"
 #include "coordinator/checkpoints/trimmer.hpp"
 #include "coordinator/facts/link_counts.hpp"
+#include "coordinator/feeds/listeners.hpp"
 #include "coordinator/feeds/senders.hpp"
 #include "coordinator/logs/log_steering.hpp"
 #include "coordinator/nodes/laggards.hpp"
@@ -64,6 +65,7 @@ class RunSteering {
   const Progress& progress() const { return progress_; }
   const LinkCounts& links() const { return links_; }
   const CutKeeper& cuts() const { return cuts_; }
+  const Listeners& listeners() const { return listeners_; }
   const Pace& pace() const { return pace_; }
   const std::vector<Accusation>& accusations() const { return accusations_; }
   const StretchKeeper& stretches() const { return stretches_; }
@@ -109,7 +111,7 @@ class RunSteering {
   std::set<std::pair<LogId, Epoch>> forced_;
   CopiesByMachine pressing_repairs_;
   std::map<LogId, Time> closed_since_;
-  WaitingFeeds waiting_feeds_;
+  Listeners listeners_;
   std::map<LogId, Time> asked_at_;
   std::optional<Time> awaits_guests_since_;
   Pace pace_{0};

@@ -1,11 +1,11 @@
 #include "coordinator/status/describe.hpp"
-#include "coordinator/feeds/standbys.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include "cluster/request.hpp"
 #include "coordinator/logs/evidence.hpp"
 #include "coordinator/logs/proof.hpp"
+#include "coordinator/status/describe_sources.hpp"
 #include "coordinator/status/holdback.hpp"
 #include "graph/expiry.hpp"
 
@@ -115,41 +115,6 @@ void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, c
   if (count.is_closed) problem(why_closed(plan, reports, log, count));
 }
 
-// Hundreds of feeds may fail alike, and then one line says so.
-void describe_sources(const Plan& plan, const RunReports& reports, Status& status) {
-  std::vector<std::string> failures;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (reports.latest(id) == nullptr) continue;
-    for (const SourceReport& source : reports.latest(id)->sources) {
-      const MachineId head = plan.logs[source.feed].tail.head();
-      const bool is_standby = head != id && plan.stands_by(id, source.feed);
-      if (is_standby) status.logs[source.feed].standby = warm_standby(plan, reports, source.feed);
-      if (head == id) status.logs[source.feed].source_pid = source.pid;
-      if (head == id) status.logs[source.feed].source_catches_up = source.is_catching_up;
-      const SourceReport* at_head = reports.source(head, source.feed);
-      std::string trouble;
-      if (!source.failure.empty()) {
-        trouble = "is being started again; it " + source.failure;
-      } else if (!source.complaint.empty()) {
-        trouble = "has supplied nothing, and last said: " + source.complaint;
-      } else if (is_standby && source.stays_deaf && at_head != nullptr && at_head->is_supplied &&
-                 (source.warmth == Warmth::deaf || status.logs[source.feed].standby == kNoMachine)) {
-        trouble = source.warmth == Warmth::deaf ? "is getting no packets" : "is missing packets";
-      } else {
-        continue;
-      }
-      failures.push_back(fmt::format("the {} of {} on {} {}", is_standby ? "standby source" : "source",
-                                     plan.logs[source.feed].title(), plan.machines[id].name, trouble));
-    }
-  }
-  constexpr std::size_t kMostNamed = 4;
-  if (failures.size() > kMostNamed) {
-    failures[kMostNamed - 1] = fmt::format("{} more sources are in trouble", failures.size() - kMostNamed + 1);
-    failures.resize(kMostNamed);
-  }
-  std::ranges::move(failures, std::back_inserter(status.problems));
-}
-
 // By the newest round of any log, since the feeds may be far ahead of the graph.
 void describe_expiry(const Plan& plan, const Graph& graph, Status& status) {
   const std::optional<Expiry> expiry = expiry_of(graph, plan.options.rounds);
@@ -159,23 +124,10 @@ void describe_expiry(const Plan& plan, const Graph& graph, Status& status) {
   if (status.expiring) status.problems.push_back(expiry->warning);
 }
 
-void describe_standbys(const Plan& plan, const Graph& graph, const RunReports& reports, Status& status) {
-  std::map<Guard, std::vector<LogId>> alike;
-  for (LogId feed = 0; graph.is_feed(feed); ++feed) alike[guard_of(plan, graph, reports, feed)].push_back(feed);
-  alike.erase(Guard::enough);
-  status.is_redundant &= alike.empty();
-  for (const auto& [guard, feeds] : alike) {
-    status.problems.push_back(fmt::format("{}{} has no warm standby{}", plan.logs[feeds.front()].title(),
-                                          feeds.size() > 1 ? fmt::format(", like {} more,", feeds.size() - 1) : "",
-                                          guard == Guard::missing
-                                              ? ", and would lose samples with its machine"
-                                              : " in another rack, and would lose samples with its own"));
-  }
-}
-
 std::string subject_of(const Need& need) {
   switch (need.kind) {
     case Need::Kind::log: return need.name;
+    case Need::Kind::samples: return "the samples of " + need.name;
     case Need::Kind::start: return "the checkpoint that it starts from";
     case Need::Kind::checkpoint: return "a checkpoint";
     case Need::Kind::pin_checkpoint: return "the checkpoint of pin " + need.name;
@@ -316,7 +268,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   if (reports.alive() < wanted)
     status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, reports.alive()));
   for (const Need& need : needs.needs) {
-    if (need.is_a_problem() && need.kind != Need::Kind::log) status.problems.push_back(problem_with(need, plan));
+    if (need.is_a_problem() && need.kind != Need::Kind::log && need.kind != Need::Kind::samples)
+      status.problems.push_back(problem_with(need, plan));
   }
   status.has_start_time = run.steering() != nullptr && start_time_of(run.steering()->graph());
   if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
@@ -356,7 +309,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   }
   if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_machines(log, reports); }))
     status.problems.push_back(why_logs_wait(plan, reports));
-  describe_sources(plan, reports, status);
+  describe_sources(plan, reports, steering, needs, status);
   if (const std::vector<std::string> silent = status.silent_feeds(); !silent.empty()) {
     status.problems.push_back(silent.size() == 1
                                   ? "feed " + silent[0] + " is silent, while others get samples"
@@ -369,7 +322,6 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back("a repair waits for room on machine " + plan.machines[id].name);
   }
   describe_expiry(plan, steering.graph(), status);
-  describe_standbys(plan, steering.graph(), reports, status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {
