@@ -113,6 +113,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The cluster starts the receivers](observatory/sources.md)
 - [Drawing heads to their senders](observatory/drawing-heads.md)
 - [A feed that waits keeps the sky](observatory/a-feed-that-waits.md)
+- [The list of receivers](observatory/the-list-of-receivers.md)
 - [The defaults of a night](observatory/defaults-of-a-night.md)
 
 **Archives**
@@ -872,11 +873,11 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2205: Trimming stops under a clean status if a machine loses only large packets](bugs/2205-trimming-stops-where-large-packets-are-lost.md) **(open)**
 - [2220: After any flag, a `missing` antenna is flagged as far as the furthest antenna](bugs/2220-missing-antenna-is-flagged-too-far.md)
 - [2221: After an earlier outage, two `operate` commands still wait for each other](bugs/2221-two-operators-wait-after-an-outage.md)
-- [2222: A drain gives up the spool of a stopped run](bugs/2222-drain-gives-up-a-stopped-runs-spool.md) **(open)**
-- [2223: A receiver that cannot start is not replaced while its feed waits](bugs/2223-failing-stand-in-is-not-replaced.md) **(open)**
-- [2224: A change of command restarts both receivers of a waiting feed together](bugs/2224-waiting-feeds-receivers-restart-together.md) **(open)**
+- [2222: A drain gives up the spool of a stopped run](bugs/2222-drain-gives-up-a-stopped-runs-spool.md)
+- [2223: A receiver that cannot start is not replaced while its feed waits](bugs/2223-failing-stand-in-is-not-replaced.md)
+- [2224: A change of command restarts both receivers of a waiting feed together](bugs/2224-waiting-feeds-receivers-restart-together.md)
 - [2225: A schedule whose comment says that its times are local is read as UTC](bugs/2225-schedule-in-local-time-passes-for-utc.md)
-- [2226: After a change of command, what a waiting feed's second receiver keeps is lost](bugs/2226-change-of-command-loses-a-second-spool.md) **(open)**
+- [2226: After a change of command, what a waiting feed's second receiver keeps is lost](bugs/2226-change-of-command-loses-a-second-spool.md)
 - [2240: Among other runs, an etcd from before a fork still brings its run back empty](bugs/2240-reopened-tombstone-forgets-its-forks.md)
 - [2241: A guest takes its host for deleted, though that is back](bugs/2241-guest-misses-a-host-that-is-back.md) **(open)**
 - [2242: A command's text fails on a full socket that does not block](bugs/2242-text-fails-on-a-non-blocking-socket.md) **(open)**
@@ -887,6 +888,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2300: A clock that is an hour early cannot be told from a recording that begins so](bugs/2300-hour-early-source-or-recording.md) **(open)**
 - [2301: A rehearsal's recording that begins over 25 minutes early is flagged](bugs/2301-early-rehearsal-is-flagged.md)
 - [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md) **(open)**
+- [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md)
 - [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
 - [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)

@@ -44,13 +44,13 @@ LIKE = {"deaf": "sources", "strangers": "sources", "copied": "folder", "cells": 
 
 
 def add_sources(world, run):
-    """a prints and b sends, each start with bytes of its own; c prints from round 0; d receives packets and f sends, both with a standby."""
+    """a prints and b sends, each start with bytes of its own; c prints from round 0; d receives packets, with a standby, and f sends."""
     def command(mode, stream): return f"env SKEW=0 {sys.executable} -S {truth.HERE}/source.py {mode} {stream} {run.size} {run.graph['rate']} {run.began}"
     nodes, sky = {node["name"]: node for node in run.graph["node"]}, run.stream("d", "source")
     nodes["a"]["source"] = command("fresh", world.root / "a.starts") + " {from}"
     nodes["b"]["source"] = command("fresh", world.root / "b.starts") + " {from} | tidelock feed --from {from}"
     nodes["c"]["source"] = command("fixed", run.stream("c", "source"))
-    nodes["f"] |= {"standby": True, "source": command("fixed", run.stream("f", "source")) + " {from} | tidelock feed --from {from}"}
+    nodes["f"] |= {"source": command("fixed", run.stream("f", "source")) + " {from} | tidelock feed --from {from}"}
     nodes["d"] |= {"standby": True, "source": "tidelock receive --listen 239.77.0.1:7148 --station 0 --interface eth0 --hold 600 --max-gap 3600 --patience 0.5 "
                                               f"--start 2020-01-01T00:00:00 --sample-rate {run.size * run.graph['rate']}"}
     world.note("stream", run=run.id, log="d", stream=truth.FLAGS, kind="source")

@@ -4,7 +4,7 @@
 
 **The promise.** sources.md: when the feed opens the head goes to the samples.
 
-**The cause.** By the code: the feed opens at once, and `keep_former_sources` (src/coordinator/feeds/standbys.cpp) dropped a machine that has reported, but whose receiver has not yet said what it holds.
+**The cause.** By the code: the feed opens at once, and `keep_former_sources` (standbys.cpp) dropped a machine that has reported, but whose receiver has not yet said what it holds.
 
 **The fix.** An agent with a spool reports its source as cold from the start. A head that gets samples, but has an outage before it, lets no former source go that may have them.
 

@@ -4,7 +4,7 @@
 
 **Fix.** Those take turns too. The head's successor is held back for 2 s, as after a failure, so that the head goes to the standby.
 
-**Test.** `tests/system/sources/change_from_an_own_receiver_loses_no_sample.py`, `tests/system/sources/own_receivers_restart_in_turn.py`, which was seen to fail without the fix.
+**Test.** `tests/system/sources/change_of_a_wrapped_receiver_loses_no_sample.py`, `tests/system/sources/change_of_a_wrapped_receiver_loses_no_sample.py`, which was seen to fail without the fix.
 
 **Cost.** Status lists that as a problem for a moment.
 

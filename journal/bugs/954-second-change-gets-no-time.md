@@ -8,6 +8,6 @@ The head went to a receiver that says nothing of its warmth, and was not yet lis
 
 **Cost.** The old command runs on for as long as changes follow each other more quickly than that, and no new one gets ready.
 
-**Test.** `tests/system/sources/second_change_gives_a_receiver_time.py`, which was seen to fail without the fix.
+**Test.** `tests/system/sources/change_of_a_wrapped_receiver_loses_no_sample.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of [985](985-change-to-a-mute-receiver.md).

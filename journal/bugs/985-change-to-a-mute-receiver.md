@@ -7,7 +7,7 @@ That one was not listening yet, or the standby had not yet logged the time betwe
 **Fix.** After the 30 s the head goes to such a standby while the old receiver still runs. And where nothing presses, a receiver that says nothing is given 10 s, not 2: before the head
 follows its node there, and before the head's old receiver is ended on its account.
 
-**Test.** `tests/system/sources/change_to_an_own_receiver_loses_no_sample.py`. It was seen to fail without the fix, on one core, and so was its case `slow` on any host. Its controls are in `tests/system/sources/change_from_an_own_receiver_loses_no_sample.py`, `tests/system/sources/own_receivers_restart_in_turn.py`.
+**Test.** `tests/system/sources/change_of_a_wrapped_receiver_loses_no_sample.py`. It was seen to fail without the fix, on one core, and so was its case `slow` on any host. Its controls are in `tests/system/sources/change_of_a_wrapped_receiver_loses_no_sample.py`, `tests/system/sources/change_of_a_wrapped_receiver_loses_no_sample.py`.
 
 **Cost.** Those waits, and two more fields in a report. A receiver that needs over 10 s to listen, or over 2 s in a drain, must write `standby: cold`; nothing else can show that.
 

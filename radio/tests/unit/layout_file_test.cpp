@@ -152,14 +152,16 @@ TEST(LayoutFile, ADeclaredFrameIsBelieved) {
 }
 
 TEST(LayoutFile, ItsColumnsFillInASourcesCommand) {
-  const std::string pattern = "receive {address} {station} {input} ${name} {other}";
+  const std::string pattern = "receive {address} {station} {input} ${name} {node} { print }";
   for (const char* text : {"a 0 0 0 station=Ef address_x=239.0.0.1:7148 address_y=239.0.0.8+7:7148\n",
                            "name,e,n,u,Station,address\na,0,0,0,Ef,239.0.0.8+7:7148\n"}) {
     EXPECT_EQ(source_of_input(pattern, 1, 2, parse_layout(text, "f").antennas[0]),
-              "receive 239.0.0.8+7:7148 Ef 1 ${name} {other}");
+              "receive 239.0.0.8+7:7148 Ef 1 ${name} {node} { print }");
   }
   for (const char* text : {"a 0 0 0\n", "a 0 0 0 station=$(true)\n"})
     EXPECT_THROW(source_of_input("{station}", 0, 1, parse_layout(text, "f").antennas[0]), BadInput) << text;
+  for (const char* unknown : {"{adress}", "{239.10.0.1+station}"})
+    EXPECT_THROW(source_of_input(unknown, 0, 1, parse_layout("a 0 0 0 station=1\n", "f").antennas[0]), BadInput);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@ is resumed, the spool must be logged. The drain may wait or refuse until then.
 
 With --control there is no drain."""
 # Bug: 2222
-# Open: always
 import sys
 from pathlib import Path
 

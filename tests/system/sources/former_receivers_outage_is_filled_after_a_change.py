@@ -5,7 +5,6 @@ than that may be flagged.
 
 With --control the command is not changed."""
 # Bug: 2226
-# Open: always
 import sys
 from pathlib import Path
 

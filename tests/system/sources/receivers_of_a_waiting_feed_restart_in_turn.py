@@ -4,7 +4,6 @@ turn, so that no sample is lost. The new command takes two seconds to start.
 
 With --control the command is not changed."""
 # Bug: 2224
-# Open: always
 import sys
 from pathlib import Path
 

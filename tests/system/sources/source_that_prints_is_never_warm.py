@@ -1,12 +1,10 @@
-#!/usr/bin/env python3
-"""docs/sources.md: with a warm standby "no sample is lost". Nothing that a standby prints is kept, yet status named it as warm."""
+#!/usr/bin/python3
+"""Nothing that a second copy of a command prints could be kept, so a standby for it is refused by name."""
 # Bug: 364
-import sys
-sys.dont_write_bytecode = True
-from support.lab import *
+from support.lab import Lab, said, write_graph
 
 with Lab() as c:
-    c.cluster(3); write_graph(c, "cat /dev/urandom # {from}", standby=True, rate=500)
-    need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit"); need(until(lambda: dish(c).get("acked", 0) > 1000), "no frames")
-    named = until(lambda: dish(c).get("standby"), 8); print("the warm standby:", named)
-    sys.exit(int(bool(named)))
+    c.cluster(3)
+    write_graph(c, "cat /dev/urandom # {from}", standby=True, rate=500)
+    done = c("submit", c.graph, "--machines", 3)
+    assert done.returncode == 2 and "feed dish has a standby, and only a receiver can" in said(done), said(done)

@@ -4,7 +4,6 @@ whose interface is gone. Another machine must be tried, as for one that is deaf.
 
 With --control it can start."""
 # Bug: 2223
-# Open: always
 import sys
 from pathlib import Path
 

@@ -46,6 +46,15 @@ TEST(GraphFile, DefaultsFillWhatIsLeftOut) {
   EXPECT_EQ(parse("rate = 100", "").rate, 0);
 }
 
+TEST(GraphFile, SaysWhetherASourceIsAReceiver) {
+  const auto with = [](const std::string& lines) { return parse("\"input\"", "\"input\"\n" + lines).sources.at(0); };
+  EXPECT_THAT(with("receiver = 'mine'\nstandby = true"), FieldsAre("mine", true, SourceKind::receiver));
+  EXPECT_THAT(with("source = 'mine'"), FieldsAre("mine", false, SourceKind::command));
+  EXPECT_THAT(with("source = 'tidelock receive --listen 239.1.1.1:1'"), FieldsAre(_, true, SourceKind::receiver));
+  EXPECT_THROW(with("receiver = 'mine'\nsource = 'mine'"), BadInput);
+  EXPECT_THROW(with("receiver = 'mine {from}'"), BadInput);
+}
+
 TEST(GraphFile, ListsOfNamesLinkEachToEachReaderByReader) {
   constexpr std::string_view kLink = "to = \"sum\"\nfrom = \"sum\"\nbound = 40";
   const Graph graph = parse(kLink, R"(from = ["sum", "dish"]
