@@ -79,6 +79,7 @@ void ClusterFeeds::report(const Status& status) {
   }
   for (const auto& [feed, source] : plan.options.sources) {
     const LogStatus& log = status.logs.at(feed);
+    if (plan.has_receiver(feed)) progress.collected.insert(log.name);
     if (log.committed >= plan.rounds_due(feed, status.nodes.at(log.node).report.round, kNever))
       progress.held_back.insert(log.name);
   }

@@ -138,18 +138,9 @@ Catalog plan_stages(const Options& options, radio::Design& design) {
   return catalog;
 }
 
-// Samples that come after their flags are lost, so a live antenna is given longer than its receiver can hold them.
-// Any other source may only be late, and is waited for. See journal/observatory/a-silent-antenna.md.
+// A receiver can tell silence from lateness. Any other source may only be late, and is waited for.
 double default_flag_silent_s(const std::string& source) {
-  constexpr double kMarginS = 5;
-  if (!std::regex_search(source, std::regex(R"(--listen\b)"))) return 0;
-  std::smatch hold;
-  if (!std::regex_search(source, hold, std::regex(R"(--hold[=\s\\'"]{1,80}([^\s'";]{1,80}))")))
-    return PacketFlags{}.hold_s + kMarginS;
-  const double hold_s = std::strtod(hold.str(1).c_str(), nullptr);
-  radio::insist(hold_s > 0 && hold_s < 1e6,
-                "the source's --hold is no number of seconds; give --flag-silent a longer time");
-  return hold_s + kMarginS;
+  return Source::from_command(source).kind == SourceKind::receiver ? 1 : 0;
 }
 
 int print_graph(const Options& options) {

@@ -43,7 +43,8 @@ void Attendant::observe(Progress progress) {
   const Round round = array_round();
   const bool heard = array_is_heard();
   for (auto& [name, antenna] : antennas_) {
-    if (!antenna.stand_in) {
+    if (progress_.collected.contains(name)) antenna.stand_in.reset();
+    if (!antenna.stand_in && !progress_.collected.contains(name)) {
       const bool is_behind = antenna.acked < round && !progress_.held_back.contains(name);
       watch(name, antenna, heard && is_behind && progress_.now > antenna.heard_at + kPeriod);
     }
@@ -105,6 +106,7 @@ Round Attendant::least_run() const {
 void Attendant::find_the_dead() {
   for (auto& [name, antenna] : antennas_) {
     if (antenna.stand_in || !antenna.last_flags.empty() || antenna.acked == 0) continue;
+    if (progress_.collected.contains(name)) continue;
     if (progress_.now < antenna.heard_at + limit_ / 2) continue;
     const bool is_own = antenna.acked <= antenna.flag_up_to;
     if (!is_own && !antenna.may_be_inherited) continue;

@@ -30,6 +30,7 @@ struct Progress {
   Round filtered = 0;                    // By the slowest filter bank. It sets the pace if no antenna is a feed.
   std::set<std::string> held_back;       // Feeds whose sources the cluster reads no further, until the graph goes on.
   std::set<std::string> catching_up;     // Feeds whose sources are printing rounds that the log has.
+  std::set<std::string> collected;       // Feeds that have receivers, which only their heads flag.
   Round rounds = kForever;               // At which the run ends.
   std::map<std::string, Round> flagged;  // By feed: how many rounds are flags for want of samples.
 };

@@ -37,7 +37,10 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       closed_(loop, disk),
       log_lane_(network, Lane::log, self_.incarnation,
                 [this](RunId run, ConnectionPtr connection, const Message& first) {
-                  if (RunShare* share = share_of(run)) share->logs().adopt(std::move(connection), first);
+                  RunShare* share = share_of(run);
+                  if (share == nullptr) return;
+                  if (first.type == Pull::kType) return share->receivers().adopt(std::move(connection), first);
+                  share->logs().adopt(std::move(connection), first);
                 }),
       checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
@@ -111,14 +114,9 @@ void Agent::on_new_map(bool afresh) {
     return afresh || plan == nullptr || plan->state == RunState::deleted || !map().is_in_force(*plan) ||
            plan->fenced_at != share.second.plan().fenced_at;
   };
-  for (auto& share : shares_) {
-    if (ends(share)) receivers_[share.first] = share.second.sources().release_receivers();
-  }
   std::erase_if(shares_, ends);
-  std::erase_if(receivers_, [&](const auto& entry) {
-    const Plan* plan = map().find(entry.first);
-    return map().phase == Phase::normal && (plan == nullptr || !plan->under_way());
-  });
+  Streams* streams = context_.host.streams();
+  if (streams != nullptr && map().phase == Phase::normal && map().has_admitted(self_)) retire_streams(*streams, map());
   if (!shares_.empty() && !map().has_admitted(self_)) {
     throw Failure(fmt::format("another agent has taken the name {}", self_.name));
   }
@@ -142,7 +140,6 @@ void Agent::follow_runs() {
     if (self == kNoMachine || !plan.has_started() || !map().is_in_force(plan) || !plans_->may_obey(plan)) continue;
     const auto [share, is_new] = shares_.try_emplace(run, context_, plan, self);
     if (is_new && plans_->has_saved(plan)) share->second.note_saved(plan, true);
-    if (auto receivers = receivers_.extract(run)) share->second.sources().adopt(std::move(receivers.mapped()));
     share->second.follow(plan, map(), graphs_.find(run));
   }
   prober_.follow_map(graphs_, self);

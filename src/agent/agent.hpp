@@ -73,7 +73,6 @@ class Agent {
   std::unique_ptr<Coordinator> coordinator_;
   std::map<RunId, RunShare> shares_;
   ClosedRuns closed_;
-  std::map<RunId, Sources::Jobs> receivers_;  // Of runs that await a recovery, and so have no share.
   RunRouter log_lane_;
   RunRouter checkpoint_lane_;
   RunId scrubbed_last_ = 0;

@@ -9,6 +9,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
              context.roles, context.throttle}),
       sources_(access_, context.host, plan_, logs_, [this] { return runner_ ? runner_->schedule_age() : 0s; }),
+      receivers_(access_, context.host.streams(), plan_, logs_),
       room_(context.disk.list(LogFileName::folder(plan_.run)), context.log_tuning.file_bytes),
       computed_(std::make_unique<Computed>(*this)),
       counters_(
@@ -33,7 +34,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   const bool has_forgotten = !computed_;
   if (has_forgotten) computed_ = std::make_unique<Computed>(*this);
   follow_lenders(map);
-  sources_.note_other_runs(map);
+  receivers_.note_other_runs(map);
   if (!has_forgotten && graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&
@@ -51,6 +52,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   logs_.follow_directory();
   computed_->fingerprints.follow_plan();
   if (graph_) sources_.follow(*graph_);
+  receivers_.follow(graph_);
   if (graph_) room_.follow(plan_, *graph_, access_.self, context_.disk.free_bytes());
   run_nodes();
 }
@@ -92,7 +94,7 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
       [&](LogId log) { return plan_.computes() ? runner_->rewind_point(graph_->log(log).node) : kForever; });
   to_leave_ = directive.room_to_leave.value_or(to_leave_);
   logs_.repairer().leave_room(to_leave_.by_repairs, to_leave_.by_last_copies);
-  sources_.leave_room(to_leave_.by_repairs);
+  receivers_.obey(directive);
   computed_->checkpoints.leave_room(to_leave_.by_checkpoints);
   computed_->stretches.leave_room(to_leave_.by_records);
   computed_->replicator.obey(directive);
@@ -153,6 +155,7 @@ std::optional<RunReport> RunShare::report() {
   report.members = logs_.member_lags();
   report.commit_wait_ms = logs_.commit_wait_ms();
   report.sources = sources_.report();
+  receivers_.report(report);
   report.lacks_processes = !context_.host.can_start_a_process();
   report.loading = logs_.loading();
   report.in_use = logs_.in_use();

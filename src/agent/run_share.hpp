@@ -4,6 +4,7 @@
 #include "agent/cell/runner.hpp"
 #include "agent/folder/counter_file.hpp"
 #include "agent/snapshots/snapshot_replicator.hpp"
+#include "agent/sources/receivers.hpp"
 #include "agent/sources/sources.hpp"
 #include "checkpoint/exchange.hpp"
 #include "cluster/directive.hpp"
@@ -31,7 +32,7 @@ class RunShare {
 
   const Plan& plan() const { return plan_; }
   LogService& logs() { return logs_; }
-  Sources& sources() { return sources_; }
+  Receivers& receivers() { return receivers_; }
   void adopt(ConnectionPtr connection, const Message& first);  // Of the checkpoint lane.
 
   // `graph` is null until it has been loaded. Throws Malformed if the plan does not follow from the last.
@@ -80,6 +81,7 @@ class RunShare {
   LogAccess access_;
   LogService logs_;
   Sources sources_;
+  Receivers receivers_;
   CheckpointRoom room_;
   RoomToLeave to_leave_;
   std::unique_ptr<Computed> computed_;

@@ -93,8 +93,9 @@ struct RunDirective {
   std::optional<RoomToLeave> room_to_leave;  // Without it, the last one stands.
   std::vector<CopyName> unfit_repairs;       // What has been fetched of these may be given up.
   std::vector<MachineId> forgotten;          // Comes with `shelves`. Nothing waits for these machines.
+  Round array_round = 0;                     // See coordinator/feeds/silences.hpp.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, forgotten)
+            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, forgotten, array_round)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -62,10 +62,11 @@ struct RunReport {
   bool lacks_processes = false;
   std::map<LogId, Rounds> unrecorded;  // A cell broke, since it could check these against nothing.
   std::vector<ReceiverReport> receivers;
+  std::vector<LogId> silent_feeds;  // Its collectors are flagging these, for their antennas' silence.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded, receivers)
+            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded, receivers, silent_feeds)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

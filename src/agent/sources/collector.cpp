@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/frame_joiner.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -29,6 +31,7 @@ Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOp
       silence_(options_.flag_silent, options_.hold, options_.rate),
       acked_(layout().tail.first),
       next_(acked_),
+      last_round_(access, feed),
       finder_(access, feed),
       other_wrote_at_(options_.sender.token == 0 ? access.loop.now() : -kNever),
       heard_at_(access.loop.now()),
@@ -36,6 +39,15 @@ Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOp
       ticker_(access.loop, kTickPeriod, [this] { tick(); }) {
   add_supplier(access_.self);
   access_.loop.post(life_.guard([this] { tick(); }));
+  if (options_.flag_silent > 0s && next_ > 0) look_for_old_flags();
+}
+
+// Or the antennas that died one by one would pass for half of the array that has stopped together.
+void Collector::look_for_old_flags() {
+  last_round_.read({next_ - 1, next_}, [this, end = next_](const Frames& frames) {
+    if (frames.end() == end && is_flagged(frames.at(end - 1)) && heard_end_.value_or(0) <= byte_of(end))
+      silence_.note_flagged_before();
+  });
 }
 
 void Collector::add_supplier(MachineId machine) {
@@ -162,10 +174,9 @@ void Collector::note_heard() {
     }
   }
   if (end == before) return;
-  // What had gathered before this collector began is no burst.
-  const Round came_from = heard_end_ ? std::min(first, end) : end;
   heard_at_ = access_.loop.now();
-  silence_.note_heard(came_from / frame_bytes(), end / frame_bytes(), heard_at_);
+  // What had gathered before this collector began says nothing of how the stream comes.
+  if (heard_end_) silence_.note_heard(std::min(first, end) / frame_bytes(), end / frame_bytes(), heard_at_);
   heard_end_ = end;
 }
 

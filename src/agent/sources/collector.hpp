@@ -30,8 +30,7 @@ class Collector {
   void follow(const FeedList& list);
   void end_at(Round end) { end_ = end; }
   void note_sampled(Round round) { sampled_ = round; }  // By a clock. A gap up to there is believed, however long.
-  void note_array(Round round) { silence_.note_array(round, round >= end_, access_.loop.now()); }
-  void note_flagged_before() { silence_.note_known(); }
+  void note_array(Round round, bool is_last) { silence_.note_array(round, is_last, access_.loop.now()); }
 
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
@@ -48,6 +47,7 @@ class Collector {
   std::size_t frame_bytes() const { return layout().frame_bytes; }
   Round byte_of(Round round) const { return first_byte_of(round, frame_bytes()); }
   void add_supplier(MachineId machine);
+  void look_for_old_flags();
   void tick();
   void find_end();
   void go_on_from(Round round);
@@ -89,6 +89,7 @@ class Collector {
   std::uint64_t conflicts_ = 0;
   std::string notice_;
 
+  LogReader last_round_;
   LogReader finder_;
   bool is_finding_ = false;
   Time found_at_ = -kNever;

@@ -18,7 +18,7 @@ class Silence {
   // late, and is given `longest`, which is also the most that any is given for its pauses.
   Silence(Duration limit, Duration longest, double rate) : limit_(limit), longest_(longest), rate_(rate) {}
 
-  void note_known() { is_known_ = true; }  // It has been heard or flagged before.
+  void note_flagged_before() { is_flagging_ = is_known_ = true; }  // By an earlier head.
   void note_heard(Round first, Round end, Time now);
   // Half of the antennas that are not being flagged have logged so much. At `is_last` they will log no more.
   void note_array(Round round, bool is_last, Time now);

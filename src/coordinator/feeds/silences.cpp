@@ -15,6 +15,7 @@ void Silences::update(const Plan& plan, const Graph& graph, const RunReports& re
     Feed& feed = feeds_[log];
     if (tail.state != TailState::open && !feed.is_silent) feed.heard_at = now;  // Its antenna is not to blame.
     if (head == nullptr || graph.nodes[graph.log(log).node].is_attended()) continue;
+    feed.is_given_up = std::ranges::count(reports.latest(tail.head())->silent_feeds, log) > 0;
     if (std::exchange(feed.epoch, tail.epoch) != tail.epoch) feed.samples = feed.flagged = 0;
     feed.end = std::max(head->committed, tail.first + head->flagged);
     const Round samples = feed.end - tail.first - head->flagged;
@@ -28,6 +29,25 @@ void Silences::update(const Plan& plan, const Graph& graph, const RunReports& re
     feed.is_silent = is_expected && feed.epoch && feed.heard_at + kLeastSilence < liveliest.heard_at &&
                      feed.end + 1 < std::min(liveliest.end, plan.options.rounds);
   }
+  find_array_round(plan, graph);
+}
+
+// The median, which neither one more dead antenna nor one with a wrong clock can move. An antenna is a feed with the
+// same frames as those that have receivers.
+void Silences::find_array_round(const Plan& plan, const Graph& graph) {
+  array_round_ = 0;
+  if (plan.listed.empty()) return;
+  const std::uint32_t frame_bytes = plan.logs[plan.listed.begin()->first].frame_bytes;
+  std::vector<Round> ends;
+  for (LogId log = 0; log < feeds_.size(); ++log) {
+    const bool is_antenna = plan.logs[log].frame_bytes == frame_bytes && !plan.logs[log].borrowed &&
+                            !graph.nodes[graph.log(log).node].is_attended();
+    if (is_antenna && !feeds_[log].is_given_up) ends.push_back(feeds_[log].end);
+  }
+  if (ends.empty()) return;
+  const auto middle = ends.begin() + std::ssize(ends) / 2;
+  std::ranges::nth_element(ends, middle);
+  array_round_ = *middle;
 }
 
 }  // namespace tidelock

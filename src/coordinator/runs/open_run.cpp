@@ -176,6 +176,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   if (plan.options.rerun) directive.ceiling = pace_.ceiling();
   if (!steering_ || !plan.has_started()) return directive;
   directive.feed_lags_ns = feed_lags_.lags_ns();
+  directive.array_round = silences_.array_round();
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
   if (limits_by_head_.contains(machine)) directive.feed_limits = limits_by_head_.at(machine);

@@ -1,0 +1,212 @@
+#include "agent/sources/receivers.hpp"
+
+#include "agent/sources/placeholders.hpp"
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kLookPeriod = 100ms;
+constexpr Duration kUsualClosure = 1s;  // A failover is over by then.
+constexpr Duration kLastMoment = 2s;    // From a stop until the receivers have been closed, with time to spare.
+
+bool takes_input(const Plan& plan, LogId feed) {
+  return is_logging(plan.state) && !plan.unproven && plan.logs[feed].tail.state == TailState::open;
+}
+
+std::string command_of(const Plan& plan, LogId feed) {
+  std::string command = plan.options.sources.at(feed).command;
+  fill_in(command, "{node}", plan.logs[feed].name);
+  fill_in(command, "{run}", plan.name);
+  return command;
+}
+
+std::int64_t first_submitted_s(const Plan& plan) {
+  const std::chrono::microseconds time(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
+  return time / 1s;
+}
+
+}  // namespace
+
+Receivers::Receivers(LogAccess access, Streams* streams, const Plan& plan, LogService& logs)
+    : access_(access), streams_(streams), plan_(plan), logs_(logs) {
+  if (streams_ == nullptr) return;
+  for (const StreamId stream : streams_->list()) {
+    for (const Bookmark& mark : streams_->bookmarks(stream)) {
+      if (mark.run == plan_.run && mark.feed < plan_.logs.size()) feed_of(mark.feed);
+    }
+  }
+}
+
+Receivers::Feed& Receivers::feed_of(LogId id) {
+  if (!ticker_) ticker_.emplace(access_.loop, kLookPeriod, [this] { look(); });
+  return feeds_.try_emplace(id, access_, *streams_, id).first->second;
+}
+
+FeedList Receivers::list_of(LogId id) const {
+  FeedList list{plan_.version.sequence};
+  if (!plan_.listed.contains(id)) return list;
+  for (const auto& [machine, listing] : plan_.listed.at(id)) list.machines.push_back(machine);
+  return list;
+}
+
+StreamJob Receivers::job_of(LogId id) const {
+  return {command_of(plan_, id), plan_.logs[id].frame_bytes, graph_->rate, start_,
+          sampling_->real,       first_submitted_s(plan_)};
+}
+
+void Receivers::follow(const std::shared_ptr<const Graph>& graph) {
+  if (streams_ == nullptr) return;
+  for (const auto& [id, source] : plan_.options.sources) {
+    if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
+    if (plan_.listing(id, access_.self) || plan_.logs[id].tail.head() == access_.self) feed_of(id);
+  }
+  if (!feeds_.empty() && graph && !graph_) {
+    graph_ = graph;
+    start_ = start_time_of(*graph);
+    access_.loop.offload([graph] { return sampling_of(*graph); }, life_.guard([this](const Sampling& sampling) {
+      sampling_ = sampling;
+      look();
+    }));
+  }
+  look();
+}
+
+void Receivers::note_other_runs(const ClusterMap& map) {
+  rivals_.clear();
+  if (plan_.options.sources.empty()) return;
+  for (const auto& [run, other] : map.runs) {
+    if (run == plan_.run) continue;
+    for (const auto& [feed, list] : other.listed) {
+      const auto listens_here = [&](const auto& entry) {
+        return entry.second == Listing::listening && map.machines[entry.first].host == map.machines[access_.self].host;
+      };
+      if (other.has_receiver(feed) && !other.options.sources.at(feed).standby && takes_input(other, feed) &&
+          std::ranges::any_of(list, listens_here))
+        rivals_.push_back({run, feed, other.logs[feed].name, command_of(other, feed)});
+    }
+  }
+}
+
+void Receivers::look() {
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    auto& [id, feed] = *next++;
+    feed.closed_since = takes_input(plan_, id) ? kNever : std::min(feed.closed_since, access_.loop.now());
+    feed.own.follow(list_of(id));
+    steer_stream(id, feed);
+    steer_collector(id, feed);
+  }
+}
+
+void Receivers::steer_stream(LogId id, Feed& feed) {
+  if (graph_) {
+    const double rate = graph_->rate > 0 ? graph_->rate : plan_.expected_rate(*graph_);
+    feed.own.allow_last_moment(static_cast<Round>(rate * to_seconds(kLastMoment)));
+  }
+  if (!plan_.under_way() || !plan_.has_receiver(id) || plan_.listing(id, access_.self) != Listing::listening)
+    return feed.own.stop_listening();
+  if (!sampling_) return;
+  feed.yielded_to = rival_of(id, feed);
+  if (feed.yielded_to != 0) return feed.own.stop_listening();
+  feed.own.listen(job_of(id), plan_.options.rounds, plan_.options.sources.at(id).standby);
+}
+
+// A feed that waits must not keep a port from one that is open. The two need the same port if they have the same
+// command, or are the same antenna and the other's receiver fails. With equal jobs they share the stream instead.
+RunId Receivers::rival_of(LogId id, const Feed& feed) const {
+  if (feed.closed_since > access_.loop.now() - kUsualClosure || plan_.options.sources.at(id).standby) return 0;
+  const StreamJob job = job_of(id);
+  for (const Rival& rival : rivals_) {
+    if (rival.command != job.command && rival.feed_name != plan_.logs[id].name) continue;
+    bool is_shared = false;
+    bool fails = false;
+    for (const StreamId stream : streams_->list()) {
+      const auto is_rivals = [&](const Bookmark& mark) { return mark.run == rival.run && mark.feed == rival.feed; };
+      if (std::ranges::none_of(streams_->bookmarks(stream), is_rivals)) continue;
+      const StreamState state = streams_->look(stream);
+      is_shared |= stream == streams_->name_of(job);
+      fails |= state.reception == Reception::absent && !state.trouble.empty();
+    }
+    if (!is_shared && (rival.command == job.command || fails || rival.run == feed.yielded_to)) return rival.run;
+  }
+  return 0;
+}
+
+void Receivers::steer_collector(LogId id, Feed& feed) {
+  const bool leads = is_logging(plan_.state) && plan_.has_receiver(id) && plan_.logs[id].tail.head() == access_.self;
+  if (!leads || !sampling_) return feed.collector.reset();
+  if (!feed.collector) {
+    feed.token = access_.loop.random() | 1;
+    feed.collector.emplace(
+        access_, id, feed.own,
+        CollectorOptions{.sender = {feed.token}, .rate = graph_->rate, .flag_silent = sampling_->flag_silent});
+  }
+  logs_.admit_source(id, feed.token);
+  feed.collector->follow(list_of(id));
+  feed.collector->end_at(plan_.options.rounds);
+  // Stamps follow UTC, or in a rehearsal the time since the submission.
+  const std::int64_t origin_s = std::min(start_.value_or(INT64_MAX), first_submitted_s(plan_));
+  const double sampled = (to_seconds(access_.loop.unix_time()) - static_cast<double>(origin_s)) * graph_->rate;
+  feed.collector->note_sampled(static_cast<Round>(std::clamp(sampled, 0.0, static_cast<double>(kForever))));
+}
+
+void Receivers::obey(const RunDirective& directive) {
+  if (!feeds_.empty() && directive.room_to_leave && is_logging(plan_.state))
+    streams_->leave_room(directive.room_to_leave->by_repairs);
+  for (auto& [id, feed] : feeds_) {
+    if (!feed.collector) continue;
+    const auto limit = directive.feed_limits.find(id);
+    const Round end = std::min(plan_.options.rounds, limit != directive.feed_limits.end() ? limit->second : kForever);
+    feed.collector->note_array(directive.array_round, directive.array_round >= end);
+  }
+}
+
+void Receivers::adopt(ConnectionPtr connection, const Message& first) {
+  if (!connection->may_write()) return;
+  Session& session = sessions_.add(std::move(connection));
+  session.connection->on_message = [this, &session](const Message& message) { answer(session, message); };
+  answer(session, first);
+}
+
+void Receivers::answer(Session& session, const Message& message) {
+  const auto pull = expect<Pull>(message);
+  well_formed(pull.run == plan_.run && pull.feed < plan_.logs.size(), "a pull of no feed");
+  well_formed(pull.wanted.count() <= std::max<std::size_t>(kPullBytes, plan_.logs[pull.feed].frame_bytes),
+              "a pull of too much");
+  well_formed(!session.is_busy && session.connection->queued_bytes() <= kMaxMessageBytes,
+              "a collector that does not wait for its answer");
+  if (!feeds_.contains(pull.feed)) return send(*session.connection, Pulled{.list = list_of(pull.feed)});
+  session.is_busy = true;
+  const auto reply = [&session](const Pulled& pulled, const std::vector<SampleSpan>& samples) {
+    Buffers body;
+    for (const SampleSpan& span : samples) body.push_back(span.values);
+    session.is_busy = false;
+    send(*session.connection, pulled, std::move(body));
+  };
+  feeds_.at(pull.feed).own.answer(pull, session.life.guard(reply));
+}
+
+void Receivers::report(RunReport& report) const {
+  for (const auto& [id, feed] : feeds_) {
+    if (!feed.own.empty() || plan_.listing(id, access_.self)) report.receivers.push_back(feed.own.report());
+    if (feed.collector && feed.collector->is_flagging_silence()) report.silent_feeds.push_back(id);
+  }
+}
+
+void retire_streams(Streams& streams, const ClusterMap& map) {
+  for (const StreamId stream : streams.list()) {
+    for (Bookmark mark : streams.bookmarks(stream)) {
+      const Plan* plan = map.find(mark.run);
+      if (plan != nullptr && plan->state != RunState::deleted) continue;
+      streams.close(stream, mark.run, mark.feed);
+      if (plan != nullptr) {
+        streams.unmark(stream, mark.run, mark.feed);
+      } else if (const Round end = streams.look(stream).held.end(); end < mark.wanted.end) {
+        mark.wanted.end = end;
+        streams.mark(stream, mark);
+      }
+    }
+  }
+}
+
+}  // namespace tidelock
