@@ -113,6 +113,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The cluster starts the receivers](observatory/sources.md)
 - [Drawing heads to their senders](observatory/drawing-heads.md)
 - [A feed that waits keeps the sky](observatory/a-feed-that-waits.md)
+- [The head pulls the samples, and alone flags](observatory/the-collector.md)
 - [The list of receivers](observatory/the-list-of-receivers.md)
 - [The defaults of a night](observatory/defaults-of-a-night.md)
 

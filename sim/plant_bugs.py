@@ -214,6 +214,18 @@ SOURCES_BUGS = {
         "agent/sources/sources.cpp", "? state.first : 0;", "? state.first : state.first;"),
     "end the sources with the graph": (
         "agent/sources/sources.cpp", "is_logging(plan_.state) && graph.is_feed", "!plan_.ended() && graph.is_feed"),
+    "take 'not yet' for a denial": (
+        "agent/sources/collector.cpp", "denied = std::min(denied, supplier.denied_end());", ""),
+    "flag what a machine offers": (
+        "agent/sources/collector.cpp", "offered = std::min(offered, supplier.first_offered(lacking));", ""),
+    "do not await a machine that is away": (
+        "agent/sources/supplier.hpp", "unanswered_for_ >= hold_;", "unanswered_for_ >= hold_ / 20;"),
+    "take a frozen receiver for a closed one": (
+        "agent/sources/supplier.cpp", "news.reception == Reception::closed ? heard_end", "news.reception <= Reception::absent ? heard_end"),
+    "vouch for flags as for samples": (
+        "agent/sources/collector.cpp", "pushed_.add(got_.within(span));", "pushed_.add(span);"),
+    "pass samples that the log has flagged": (
+        "agent/sources/feed_streams.cpp", "mark.kept.add(same.missing(span));", "sound_.add(span);"),
     "close the feeds with the graph": (
         "log/layout.hpp", "logs[log].is_feed ? under_way() : !ended()", "!ended()"),
 }

@@ -1,7 +1,5 @@
 #include <filesystem>
 
-#include <regex>
-
 #include "cli/command.hpp"
 #include "core/checksum.hpp"
 #include "core/suggest.hpp"
@@ -9,7 +7,6 @@
 #include "linux/graph/load_graph.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
-#include "radio/cli/packet_flags.hpp"
 #include "radio/cli/product_flags.hpp"
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/correlator.hpp"
@@ -225,8 +222,8 @@ void define_night(CLI::App& app, Options& options) {
   // listens for packets, since samples that come after their flags are lost. Turn it on for any other live antennas.
   // See journal/observatory/a-silent-antenna.md.
   app.add_option("--flag-silent", options.flag_silent_s,
-                 "Flag an antenna that is silent for so long; 0 for never. By default, 5 s more than a source with "
-                 "--listen holds its samples")
+                 "For how long a silent antenna may hold the graph up; 0 for ever. By default 1 if the source is a "
+                 "receiver, and else 0")
       ->type_name("SECONDS")
       ->check((CLI::Range(1.0, 1e6) | CLI::IsMember({"0"})).description(""));
   app.add_flag("--record", options.record, "Write only the feeds, for correlators to follow with submit --feeds-of");

@@ -15,7 +15,8 @@ void SimMachine::start() {
     if (!on_failure) throw Failure(computer_.name() + ": " + message);
     on_failure(message);
   };
-  host_ = &process.emplace<SimHost>(process, workload_);
+  streams_.serve(process);
+  host_ = &process.emplace<SimHost>(process, workload_, &streams_);
   config_.pid = static_cast<int>(process.id());
   view_ = &process.emplace<Agent>(process.loop(), process.network(), process.disk(), process.store(), *host_, config_);
 }

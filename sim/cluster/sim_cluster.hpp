@@ -14,6 +14,7 @@
 #include "cluster/records.hpp"
 #include "cluster/request.hpp"
 #include "cluster/sim_host.hpp"
+#include "cluster/sim_streams.hpp"
 
 namespace tidelock::sim {
 
@@ -21,9 +22,10 @@ namespace tidelock::sim {
 class SimMachine {
  public:
   SimMachine(Computer& computer, const Workload& workload, AgentConfig config)
-      : computer_(computer), workload_(workload), config_(std::move(config)) {}
+      : computer_(computer), workload_(workload), config_(std::move(config)), streams_(computer) {}
 
   Computer& computer() const { return computer_; }
+  SimStreams& streams() { return streams_; }
   bool running() const { return agent_ != nullptr && agent_->alive(); }
   Process* node_process(NodeId node) const { return running() ? host_->node_process(node) : nullptr; }
   // These three only while it is running.
@@ -40,6 +42,7 @@ class SimMachine {
   Computer& computer_;
   const Workload& workload_;
   AgentConfig config_;
+  SimStreams streams_;
   Process* agent_ = nullptr;
   const Agent* view_ = nullptr;
   SimHost* host_ = nullptr;

@@ -6,9 +6,10 @@
 
 namespace tidelock::sim {
 
-SimHost::SimHost(Process& agent, const Workload& workload)
+SimHost::SimHost(Process& agent, const Workload& workload, Streams* streams)
     : agent_(agent),
       workload_(workload),
+      streams_(streams),
       relay_thread_(agent.computer().spawn("relay")),
       relay_(relay_thread_.emplace<Relay>(relay_thread_.loop(), relay_thread_.network())) {}
 

@@ -10,7 +10,7 @@ namespace tidelock::sim {
 
 class SimHost final : public Host {
  public:
-  SimHost(Process& agent, const Workload& workload);
+  SimHost(Process& agent, const Workload& workload, Streams* streams = nullptr);
   ~SimHost() override;
 
   Process* node_process(NodeId node) const;  // Null unless it is alive here.
@@ -20,6 +20,7 @@ class SimHost final : public Host {
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
+  Streams* streams() override { return streams_; }
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override { return workload_.history_budget_bytes; }
 
@@ -29,6 +30,7 @@ class SimHost final : public Host {
 
   Process& agent_;
   const Workload& workload_;
+  Streams* streams_;
   Process& relay_thread_;
   Relay& relay_;
   std::map<NodeId, Process*> nodes_;

@@ -159,9 +159,7 @@ std::string Nemesis::drain() {
 // The next one must find its log by way of its agent, and that by way of a peer.
 std::string Nemesis::strand_source() {
   const auto& sources = scenario_.options.sources;
-  const auto sends_alone = [](const auto& each) {
-    return each.second.command.starts_with("receive") && !each.second.standby;
-  };
+  const auto sends_alone = [](const auto& each) { return each.second.command.starts_with("send"); };
   const auto source = std::ranges::find_if(sources, sends_alone);
   if (source == sources.end()) return {};
   const LogId feed = source->first;

@@ -1,6 +1,5 @@
 #include "hunt/referee.hpp"
 
-#include "hunt/antennas.hpp"
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
@@ -36,7 +35,7 @@ void Referee::compare(LogId log, Round round, ByteView frame, const char* who) {
 void Referee::confirm(LogId log, Round round, ByteView frame, const char* who) {
   check(drives_.was_saved(log, round, frame), "two-drives", "{} was given round {} of {} before enough drives had it",
         who, round, scenario_.graph.log(log).name);
-  if (scenario_.options.sources.contains(log)) Antennas::check_frame(round, frame);
+  if (scenario_.options.sources.contains(log)) on_sourced_frame(log, round, frame);
   compare(log, round, frame, who);
   confirmed_[log] = std::max(confirmed_[log], round + 1);
   if (scenario_.graph.is_feed(log)) run_reference();

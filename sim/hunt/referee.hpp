@@ -17,6 +17,7 @@ class Referee {
   void confirm(LogId log, Round round, ByteView frame, const char* who);
   void confirm_status(const Status& status);
   void note_generation();
+  std::function<void(LogId, Round, ByteView)> on_sourced_frame;  // Confirmed, of a feed that has a source.
 
   Round confirmed(LogId log) const { return confirmed_[log]; }                       // One past the last such round.
   Round saved_end_of_tail(LogId log) const;                                          // By the drives.

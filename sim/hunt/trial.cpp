@@ -27,12 +27,12 @@ class Trial {
     scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog, crowded);
     if (in_racks || (!crowded && world_.random().chance(kShareInRacks))) scenario_.add_racks(world_.random());
     if (with_sources) Antennas::add_sources(scenario_, world_.random());
-    antennas_.emplace(cluster_, scenario_, tally_);
     spdlog::info("{}", scenario_.describe());
     cluster_.workload().history_budget_bytes =
         std::array<std::uint64_t, 4>{0, kKiB, 32 * kKiB, 2 * kMiB}[world_.random().below(4)];
     add_machines();
     referee_.emplace(cluster_, scenario_);
+    antennas_.emplace(cluster_, scenario_, *referee_, tally_);
     judge_.emplace(cluster_, scenario_, *referee_, tally_);
     rack_judge_.emplace(cluster_, scenario_, *referee_, tally_);
     clients_.emplace(cluster_, scenario_, *referee_);
@@ -51,6 +51,7 @@ class Trial {
     if (scenario_.lasting) outlast();
     nemesis_->relent();
     recover();
+    antennas_->count_flags();
     tally_["generations"] += plan().generation;
     tally_["simulated seconds"] += world_.now() / 1s;
     tally_["turns that wrote to a borrowing link"] += referee_->borrowing_turns();

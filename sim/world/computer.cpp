@@ -49,6 +49,7 @@ void Computer::resume_all() {
 
 void Computer::cut_power() {
   powered_ = false;
+  ++power_cuts_;
   kill_all();
   drive_.cut_power();
 }

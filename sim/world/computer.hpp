@@ -32,6 +32,7 @@ class Computer {
   void cut_power();
   void power_on();
   bool powered() const { return powered_; }
+  std::uint64_t power_cuts() const { return power_cuts_; }
 
   Sickness sickness;
   bool short_of_memory = false;  // Its agent can make no shared memory, and start no node.
@@ -50,6 +51,7 @@ class Computer {
   std::size_t index_;
   std::string name_;
   bool powered_ = false;
+  std::uint64_t power_cuts_ = 0;
   double clock_rate_ = 1;
   Duration boot_offset_{};
   Duration unix_offset_;

@@ -24,6 +24,7 @@ class Fabric {
   bool passes(const Computer& from, const Computer& to) const;
   // As a stateful firewall would: other computers' new connections to this one get nowhere, and old ones go on.
   void deafen(const Computer& computer);
+  bool may_open(const Computer& from, const Computer& to) const;
   void reset_random_connection();
 
   // For fuzzers: may change a message as it arrives, as only a faulty peer could.
@@ -51,7 +52,6 @@ class Fabric {
   ConnectionPtr dial(Process& from, const Address& address, Lane lane);
   const Listener* listener(const Address& address, Lane lane) const;
   void drop(const Process& process);
-  bool may_open(const Computer& from, const Computer& to) const;
   void retry_blocked();
   const std::vector<Socket*>& open_sockets();
 

@@ -34,20 +34,24 @@ Duration Silence::longest_pause() const {
   return std::min(from_seconds(kPauseMargin * std::max(0.0, spread_s)), longest_);
 }
 
-Round Silence::flag_end(Duration silent_for, Round next, Time now) {
-  if (limit_ == 0s || rate_ <= 0 || array_.empty()) return 0;
-  const Duration patience = std::max(limit_ - kTimeToFlag, longest_pause());
-  if (silent_for < (is_flagging_ ? 1ns : patience)) return 0;
-  const Duration trail = std::max(std::min(limit_ - kTimeToFlag, kLongestTrail), longest_pause());
-  if (!is_flagging_) {
-    const Round array = array_.back().second;
-    const Duration lead = is_known_ ? lateness_ + trail / 2 : std::max(longest_, limit_);
-    const bool has_waited = is_array_done_ && now - array_.back().first > lead;
-    if (array <= next || (time_of(array - next) < lead && !has_waited)) return 0;
-    is_flagging_ = is_known_ = true;
-  }
-  const auto later = std::ranges::upper_bound(array_, now - lateness_ - trail, {}, &std::pair<Time, Round>::first);
+Round Silence::array_at(Time time) const {
+  const auto later = std::ranges::upper_bound(array_, time, {}, &std::pair<Time, Round>::first);
   return later == array_.begin() ? 0 : std::prev(later)->second;
+}
+
+bool Silence::is_left_behind(Round next, Duration lead, Time now) const {
+  if (!is_known_) return array_at(now - longest_) > next;
+  const Round array = array_at(now);
+  return array > next && (is_array_done_ || time_of(array - next) >= lead);
+}
+
+Round Silence::flag_end(Duration silent_for, Round next, Time now) {
+  if (limit_ == 0s || rate_ <= 0 || silent_for == 0s) return 0;
+  const Duration patience = std::max(limit_ - kTimeToFlag, longest_pause());
+  const Duration trail = std::max(std::min(limit_ - kTimeToFlag, kLongestTrail), longest_pause());
+  if (!is_flagging_ && (silent_for < patience || !is_left_behind(next, lateness_ + trail / 2, now))) return 0;
+  is_flagging_ = is_known_ = true;
+  return array_at(now - lateness_ - trail);
 }
 
 }  // namespace tidelock

@@ -35,6 +35,8 @@ class Silence {
 
   Duration time_of(Round rounds) const { return from_seconds(static_cast<double>(rounds) / rate_); }
   Duration longest_pause() const;
+  Round array_at(Time time) const;
+  bool is_left_behind(Round next, Duration lead, Time now) const;
 
   Duration limit_;
   Duration longest_;

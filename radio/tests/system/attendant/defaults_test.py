@@ -6,18 +6,17 @@ import time
 import unittest
 import urllib.request
 
-from radio_support.scratch import PROGRAM, Scratch, attempt, named, tidelock
+from radio_support.scratch import PROGRAM, Scratch, named, tidelock
 
 
 class Defaults(Scratch):
-    def test_only_a_live_receivers_antenna_is_flagged_and_only_after_its_hold(self):
+    def test_only_a_live_receivers_antenna_is_flagged_and_within_a_second(self):
         live = "tidelock receive --listen {239.1.0.1+input}:7148"
-        for source, options, seconds in ((live, [], 15), (live + " --hold=90", [], 95), (live + " --hold 0.5", [], 5.5),
+        for source, options, seconds in ((live, [], 1), (live + " --hold=90", [], 1), (live + " --hold $HOLD", [], 1),
                                          (live, ["--flag-silent", 3], 3), (live, ["--flag-silent", 0], 0),
                                          ("tidelock receive --pcap {input}.pcap", [], 0), ("tidelock sky", [], 0)):
             graph = tidelock("correlator", "--inputs", 2, "--control", "--source", source, *options).decode()
             self.assertEqual(float(re.search(r"flag_silent = ([\d.]+)", graph)[1]), seconds, source)
-        self.assertEqual(attempt("correlator", "--inputs", 2, "--source", live + " --hold $HOLD").returncode, 2)
 
     def test_a_dead_antenna_is_flagged_and_named_and_the_wait_for_the_start_is_no_lag(self):
         group, start = f"239.79.{os.getpid() & 255}", int(time.time()) + 15
@@ -36,8 +35,15 @@ class Defaults(Scratch):
         self.assertAlmostEqual(status["lag_s"], since_the_start_s - status["round"] / status["scheduled_rate"], delta=1)
 
         digitisers[1].kill()
-        cluster.wait_until(lambda status: status["lag_s"] > 3)
-        status = cluster.wait_until(lambda seen: "feed ant1 is silent, while others get samples" in seen["problems"])
+        behind_s = []
+
+        def is_named(seen):
+            behind_s.append((named(seen["inputs"], "ant0")["acked"] - named(seen["inputs"], "ant1")["acked"])
+                            / seen["scheduled_rate"])
+            return "feed ant1 is silent, while others get samples" in seen["problems"]
+
+        status = cluster.wait_until(is_named)
+        self.assertLess(max(behind_s), 1)
         cluster.wait_for_round(named(status["inputs"], "ant0")["acked"] + 5000)
         status = cluster.wait_until(lambda seen: [one["name"] for one in seen["inputs"] if one["silent"]] == ["ant1"])
         self.assertGreater(named(status["inputs"], "ant1")["flagged"], 5000)

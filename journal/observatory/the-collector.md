@@ -1,0 +1,60 @@
+# The head pulls the samples, and alone flags
+
+**The problem.** Samples could not move, so the head was moved to them. Two receivers, the attendant and `operate` raced to write flags, and timers in four processes kept them apart.
+That bred 46 of 316 bugs, 17 of them by fixes. `Forwarder`, which made the decision to flag, never ran in the simulator.
+
+Now a receiver only keeps samples (`core/streams`), and the head's agent has a collector (`agent/sources/collector`). [The list](the-list-of-receivers.md) says whom it asks.
+
+## What counts as "nobody has it"
+
+A stream denies a byte in three ways: it has settled past it, it is closed, or it was still silent after later samples were known.
+
+- **"It says silent" is not enough.** The answer may be older than the packet, and a receiver that froze while silent goes on saying so until its store notices. So the silence must have grown by 100 ms, by the receiver's own clock, since the later samples were known.
+- **One timer for all absences.** The first sketch had rules for a machine that is down, one that is cut off, a frozen receiver, a dead one, and one that hears but never settles.
+  All five are "no news", so there is one wait of 10 s for a machine and one for a stream. It counts from the last news, and only while the feed is open and the head's own process is running.
+  To count only the time spent at a gap was rejected: a machine that died an hour ago would then cost 10 s at the next lost packet.
+- **The price.** For 10 s after a machine dies, a packet that its twin also lost holds the feed up until those 10 s are over. Nothing can tell that machine from one that is only cut off.
+- **A machine's streams are judged one by one.** We began by merging them into one state. But while a command is being changed, a mistyped one is absent and the old one hears, and no single `settled` is right for both.
+
+## When a sample may be deleted
+
+The design had the head send its commit mark. That is not enough, since the log may have flags where a returning machine has samples.
+
+| option | why not, or why |
+|---|---|
+| The head sends the spans that it flagged. | A new head does not know its predecessor's, and a machine may return an hour and three heads later. |
+| The plan keeps the flagged spans. | A write to etcd for each lost packet. |
+| Keep all that no head vouches for. | Each failover would leave a tenth of a second on two disks for good. |
+| **The head vouches for what it logged as samples. The holder compares the rest with the log.** | Chosen. It needs no history, and covers another writer's rounds too. On the healthy path it reads nothing. |
+
+A bookmark also stays behind its own receiver. Otherwise the packets of a late stream would be deleted as they came, behind the flags.
+
+A receiver runs on for a moment after a stop. If that were kept, every stop would leave samples that bar a `drain`. So a remainder that ends within 2 s of the log's end is dropped, and a longer one stays whole.
+
+## Silence
+
+The attendant waited 15 s, since it could not tell a dead receiver from a dead antenna. The receivers can.
+
+| flags go up to | what is wrong with it |
+|---|---|
+| the schedule, or UTC | A rehearsal, an array that has not begun, and one that has stopped are all flagged. |
+| the last sample, plus the time of silence | After a restart of the receiver it stays behind by the outage, for good. |
+| the array's round, less a margin | The last rounds of a run are never written, and a full disk is a deadlock. |
+| **where the array was a moment ago** | Chosen, as the attendant does. The moment is 0.6 s, plus the lateness that the antenna had. |
+
+The array's round is the median of the antennas that are not being flagged. Flags begin only when that is ahead by half the margin. This one comparison replaces the attendant's count of who is being heard:
+if most of the array stops, so does the median. A new head reads its log's last round to learn that the antenna was being flagged, in place of the attendant's note in the plan.
+
+A stream in bursts looks dead between them, and its first pause cannot be learnt from earlier ones. But the first burst's size gives it away. So the measure is the spread of arrival time less sampling time.
+An antenna that this head has never heard may only be late, and gets 10 s. Our first rule for that was a lead of 10 s in rounds, which an array that begins at a later round has at once.
+
+A stream that stalls for the first time, for over 0.6 s, and then delivers what it had kept, is flagged. Its samples stay on the disk. That is what a limit of one second costs.
+
+## Other writers
+
+Two receivers that are started by hand, the attendant and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
+The head cannot tell whose a claim is, so a collector's own stale claim would bar its own flags for 2 s. It therefore keeps a claim until the log has passed it.
+
+## `--max-gap`
+
+The agent does not know the command's `--max-gap`, since nothing reads commands any more. A fixed 60 s would overrule the user. So a longer jump is believed if the head's clock allows it, or if every listening receiver has made it.

@@ -1,0 +1,442 @@
+// Feeds that are pulled from receivers: what is logged, flagged and kept, and for how long a feed stands.
+#include "agent/sources/pull.hpp"
+#include "cluster/sky.hpp"
+#include "support/small_run.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::IsEmpty;
+
+struct Receiving : SmallRun {
+  static constexpr Round kRate = 200;
+  static constexpr Round kBytesPerS = kRate * kFrameBytes;
+  static constexpr std::size_t kPacketBytes = 24;
+
+  std::optional<Sky> sky;
+  Graph graph;
+  RunOptions options;
+  std::map<std::string, ByteSet> lost_at;  // By machine.
+
+  // A letter for each machine's rack. Feed N is at home on the Nth machine from the last, and m0 coordinates.
+  void prepare(std::string_view racks, LogId feeds = 1, double flag_silent_s = 0) {
+    for (const char rack : racks) {
+      AgentConfig config{.cores = 4};
+      config.rack = rack;
+      config.host = cluster.machines().size() + 1;
+      cluster.add_machines(1, config);
+      world.run_for(100ms);
+    }
+    sky.emplace(cluster);
+    std::string text = fmt::format("name = 'array'\nrate = {}\ndefaults = {{ frame = {} }}\n", kRate, kFrameBytes);
+    text += "[[node]]\nname = 'sum'\nstage = 'mix'\n[[output]]\nname = 'out'\nfrom = 'sum'\n";
+    for (LogId feed = 0; feed < feeds; ++feed) {
+      text += fmt::format("[[node]]\nname = 'in{}'\nstage = 'input'\nmachine = 'm{}'\n", feed, racks.size() - 1 - feed);
+      text += fmt::format("[[link]]\nfrom = 'in{}'\nto = 'sum'\n", feed);
+      options.sources[feed] = {"listen {node}", true, SourceKind::receiver};
+    }
+    graph = parse_graph(text, "array.toml", cluster.workload().catalog);
+    graph.nodes[0].params["flag_silent"] = flag_silent_s;
+    options.machines = static_cast<std::uint32_t>(racks.size());
+  }
+  void submit() { ASSERT_TRUE(cluster.submit(graph, options)); }
+  // The antennas begin once the receivers listen, so nothing need be flagged.
+  void observe(const Task& set_up = [] {}) {
+    submit();
+    world.run_for(2s);
+    const auto reaches = [this](const SimMachine& to, ByteSpan packet) {
+      return !lost_at[to.computer().name()].overlaps(packet);
+    };
+    for (const LogSpec& feed : graph.feeds) sky->add(feed.name, {kBytesPerS, kPacketBytes, .reaches = reaches});
+    set_up();
+    world.run_for(15s);
+  }
+  void begin(std::string_view racks, LogId feeds = 1, double flag_silent_s = 0) {
+    prepare(racks, feeds, flag_silent_s);
+    observe();
+  }
+
+  SimMachine& head() { return member(kFeed, 0); }
+  std::vector<MachineId> listeners(LogId feed = kFeed) const {
+    std::vector<MachineId> ids;
+    for (const auto& [id, listing] : cluster.plan().listed.at(feed)) {
+      if (listing == Listing::listening) ids.push_back(id);
+    }
+    return ids;
+  }
+  SimMachine& twin() { return machine(listeners()[listeners()[0] == log(kFeed).tail.head() ? 1 : 0]); }
+  ByteSpan soon(Duration from, Duration to) const {
+    const auto byte = [&](Duration time) {
+      return (sky->sent("in0") + static_cast<Round>(to_seconds(time) * kBytesPerS)) / kPacketBytes * kPacketBytes;
+    };
+    return {byte(from), byte(to)};
+  }
+  void lose(const SimMachine& at, ByteSpan span) { lost_at[at.computer().name()].add(span); }
+  Duration lag(LogId feed = kFeed) {
+    const double rounds = static_cast<double>(sky->sent(log(feed).name)) / kFrameBytes;
+    return from_seconds((rounds - static_cast<double>(status().logs[feed].committed)) / kRate);
+  }
+  Duration worst_lag(Duration time, LogId feed = kFeed) {
+    Duration worst{};
+    for (const Time end = world.now() + time; world.now() < end; world.run_for(50ms))
+      worst = std::max(worst, lag(feed));
+    return worst;
+  }
+  // Reads the whole log, under the sky's checks.
+  ByteSet flagged(LogId feed = kFeed) {
+    const Round end = status().logs[feed].committed;
+    const Buffer bytes(read(feed, {0, end}));
+    EXPECT_EQ(bytes.size(), end * kFrameBytes);
+    for (Round round = 0; round < bytes.size() / kFrameBytes; ++round)
+      sky->judge_frame(feed, round, bytes.view().subspan(round * kFrameBytes, kFrameBytes));
+    return sky->flagged(log(feed).name);
+  }
+  void expect_whole(LogId feed = kFeed) {
+    EXPECT_LT(lag(feed), 300ms);
+    EXPECT_EQ(flagged(feed).to_string(), "");
+  }
+  static ByteSet held_on(SimMachine& machine) {
+    ByteSet bytes;
+    for (const StreamId stream : machine.streams().list()) bytes.add(machine.streams().look(stream).held);
+    return bytes;
+  }
+  std::size_t count_running(const std::string& command) {
+    std::size_t count = 0;
+    for (SimMachine& each : cluster.machines()) count += each.streams().count_running(command);
+    return count;
+  }
+  void change_command(const std::string& command) {
+    options.sources[kFeed].command = command;
+    submit();
+  }
+  void cut_power(std::initializer_list<const char*> names) {
+    for (const char* name : names) cluster.machine(name).computer().cut_power();
+  }
+};
+
+TEST_F(Receiving, NoSampleCrossesTheNetworkOrLingersWhileTheHeadHears) {
+  begin("abcd");
+  const std::uint64_t read_before = twin().streams().bytes_read();
+  EXPECT_LT(worst_lag(5s), 150ms);
+  EXPECT_EQ(twin().streams().bytes_read(), read_before);
+  EXPECT_LT(held_on(twin()).count(), kBytesPerS / 2);
+  EXPECT_LT(held_on(head()).count(), kBytesPerS / 2);
+  expect_whole();
+}
+
+TEST_F(Receiving, OnlyWhatBothMachinesMissedIsFlagged) {
+  begin("abcd");
+  lose(head(), soon(100ms, 900ms));
+  lose(twin(), soon(600ms, 1500ms));
+  const ByteSpan both = soon(600ms, 900ms);
+  EXPECT_LT(worst_lag(3s), 800ms);
+  EXPECT_EQ(flagged().runs(), std::vector{both});
+}
+
+TEST_F(Receiving, ADeadHeadIsNotAwaitedIfItsTwinHasEverything) {
+  begin("abcde");
+  head().computer().cut_power();
+  EXPECT_LT(worst_lag(5s), 1500ms);
+  expect_whole();
+}
+
+TEST_F(Receiving, AFrozenReceiverIsAwaitedForWhatItAloneHeard) {
+  begin("abcd");
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &twin()) lose(each, soon(100ms, 400ms));
+  }
+  twin().streams().freeze_receivers(2500ms);
+  world.run_for(5s);
+  expect_whole();
+}
+
+TEST_F(Receiving, AMachineThatStaysAwayIsAwaitedOnceAndWhatItAloneHeardIsKept) {
+  begin("abcde");
+  SimMachine& away = twin();
+  const ByteSpan first = soon(200ms, 300ms);
+  const ByteSpan second = soon(12s, 12100ms);
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &away) lose(each, first), lose(each, second);
+  }
+  away.computer().kill_all();  // Its receiver goes on.
+  EXPECT_GT(worst_lag(11s), 9s);
+  EXPECT_LT(worst_lag(3s), 500ms);
+  EXPECT_EQ(flagged().runs(), (std::vector{first, second}));
+
+  away.start();
+  world.run_for(10s);
+  EXPECT_EQ(held_on(away).within(ByteSpan{0, second.end + kBytesPerS}).runs(), (std::vector{first, second}));
+  const std::vector<ReceiverStatus> receivers = status().logs[kFeed].receivers;
+  EXPECT_TRUE(std::ranges::any_of(
+      receivers, [&](const ReceiverStatus& each) { return each.report.kept_bytes == first.count() + second.count(); }));
+}
+
+TEST_F(Receiving, NothingIsFilledFromAStreamThatDiffersInThatRound) {
+  begin("abcd");
+  world.fabric().tamper = [](Lane lane, Message& message) {
+    if (lane == Lane::log && message.type == Pulled::kType)
+      message.body = Buffer(std::string(message.body.size(), '\xFF'));
+  };
+  const Round first = soon(1s, 2s).first / (2 * kPacketBytes) * (2 * kPacketBytes) + kPacketBytes;
+  lose(head(), {first, first + 1});  // Its packet is half of one round, and all of the next.
+  world.run_for(3s);
+  const Round round = first / kFrameBytes;
+  EXPECT_EQ(read(kFeed, {round, round + 1}).substr(kFrameBytes / 2), std::string(kFrameBytes / 2, '\x80'));
+  EXPECT_TRUE(held_on(twin()).covers(ByteSpan{first, first + kFrameBytes / 2}));
+}
+
+TEST_F(Receiving, OneReceiverCannotHaveTheFutureFlagged) {
+  begin("abcd");
+  sky->antenna("in0").is_dead = true;
+  const Round future = 3600 * kBytesPerS;
+  twin().streams().deliver("in0", {future, future + kPacketBytes});
+  world.run_for(5s);
+  EXPECT_GT(lag(), 4s);
+}
+
+TEST_F(Receiving, AnotherWritersFlagsStopAtSamplesThatAreAwaited) {
+  begin("abcd");
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &twin()) lose(each, soon(0s, 1s));
+  }
+  twin().streams().freeze_receivers(2500ms);
+  world.run_for(1500ms);
+  const Round end = status().logs[kFeed].committed;
+  EXPECT_FALSE(feed({end, end + 100}, std::string(100 * kFrameBytes, '\x80')));
+  expect_whole();
+}
+
+TEST_F(Receiving, AFeedThatWaitsLosesNothing) {
+  begin("abcde");
+  cut_power({"m2", "m3", "m4"});
+  world.run_for(100s);
+  ASSERT_NE(log(kFeed).tail.state, TailState::open);
+  start_all();
+  world.run_for(15s);
+  EXPECT_LT(lag(), 300ms);
+  EXPECT_LT(flagged().count(), 4 * kBytesPerS);  // Until a survivor was made to listen.
+}
+
+TEST_F(Receiving, ReceiversGoOnWithoutAgentsOrEtcd) {
+  begin("abcd");
+  for (SimMachine& each : cluster.machines()) each.computer().kill_all();
+  lose_etcd();
+  world.run_for(30s);
+  start_all();
+  world.run_for(5s);
+  recover(4);
+  world.run_for(10s);
+  expect_whole();
+}
+
+TEST_F(Receiving, AnOrdinaryStopLeavesNothingBehind) {
+  begin("abcd");
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  world.run_for(5s);
+  for (SimMachine& each : cluster.machines()) EXPECT_THAT(each.streams().list(), IsEmpty());
+}
+
+TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {
+  begin("abcde");
+  SimMachine& holder = twin();
+  const ByteSpan backlog = soon(100ms, 5s);
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &holder) lose(each, backlog);
+  }
+  holder.computer().kill_all();
+  world.run_for(6s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  world.run_for(1s);
+  holder.start();
+  world.run_for(100s);
+  EXPECT_EQ(count_running(""), 0);
+  EXPECT_TRUE(held_on(holder).covers(backlog));
+  submit();
+  world.run_for(10s);
+  EXPECT_LT(lag(), 300ms);
+  EXPECT_FALSE(flagged().overlaps(backlog));
+}
+
+TEST_F(Receiving, ADeletedRunKeepsNoSamples) {
+  begin("abcde");
+  SimMachine& holder = twin();
+  holder.computer().kill_all();
+  world.run_for(6s);
+  const RunId run = cluster.plan().run;
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::remove, .run = run}, 10s));
+  world.run_for(30s);
+  holder.start();
+  world.run_for(30s);
+  for (SimMachine& each : cluster.machines()) EXPECT_THAT(each.streams().list(), IsEmpty());
+}
+
+struct ChangedCommand : Receiving, testing::WithParamInterface<const char*> {};
+
+TEST_P(ChangedCommand, ReplacesTheOldReceiverOnlyOnceItHears) {
+  begin("abcd");
+  change_command(GetParam());
+  world.run_for(120s);
+  EXPECT_GE(count_running("listen "), 2);
+  change_command("hear {node}");
+  world.run_for(45s);
+  EXPECT_EQ(count_running("hear "), 2);
+  EXPECT_EQ(count_running(""), 2);
+  expect_whole();
+}
+INSTANTIATE_TEST_SUITE_P(Mistyped, ChangedCommand, testing::Values("deaf {node}", "broken {node}"));
+
+TEST_F(Receiving, AMistypedCommandOnAUnicastPortLosesNothingThatWasKept) {
+  prepare("abcde");
+  options.sources[kFeed].standby = false;
+  observe();
+  cut_power({"m1", "m2", "m3"});
+  world.run_for(20s);
+  const Round kept_end = sky->sent("in0") - kBytesPerS;
+  change_command("broken {node}");
+  world.run_for(5s);
+  EXPECT_EQ(count_running("listen "), 0);
+  start_all();
+  world.run_for(20s);
+  EXPECT_GE(status().logs[kFeed].committed * kFrameBytes, kept_end);
+  EXPECT_THAT(flagged().runs(), IsEmpty());
+}
+
+TEST_F(Receiving, ListenersAreSpreadAgainWhenMachinesComeBack) {
+  begin("aaaaaa", 6);
+  const auto streams = [&] {
+    std::vector<int> counts(cluster.machines().size());
+    for (LogId feed = 0; feed < graph.feeds.size(); ++feed) {
+      for (const MachineId id : listeners(feed)) ++counts[id];
+    }
+    return counts;
+  };
+  world.run_for(25s);
+  EXPECT_THAT(streams(), Each(2));
+  cut_power({"m3", "m4", "m5"});
+  world.run_for(10s);
+  EXPECT_THAT(streams(), Contains(testing::Ge(4)));
+  start_all();
+  world.run_for(120s);
+  EXPECT_THAT(streams(), Each(2));
+}
+
+TEST_F(Receiving, ListenersLeaveOneRackAsSoonAsAnotherIsUp) {
+  const std::string racks = "aaaabbcc";
+  begin(racks, 8);
+  cut_power({"m4", "m5", "m6", "m7"});
+  world.run_for(10s);
+  EXPECT_THAT(status().problems, testing::Not(IsEmpty()));
+  start_all();
+  world.run_for(120s);
+  for (LogId feed = 0; feed < racks.size(); ++feed) {
+    const std::vector<MachineId> ids = listeners(feed);
+    ASSERT_EQ(ids.size(), 2);
+    EXPECT_NE(cluster.plan().machines[ids[0]].rack, cluster.plan().machines[ids[1]].rack);
+  }
+  EXPECT_THAT(status().problems, IsEmpty());
+}
+
+struct SilentAntenna : Receiving {
+  Sky::Antenna& antenna(LogId feed) { return sky->antenna(log(feed).name); }
+  Round committed(LogId feed) { return status().logs[feed].committed; }
+};
+
+TEST_F(SilentAntenna, HoldsTheGraphUpForLessThanASecondAndReturnsWithoutLoss) {
+  begin("abcd", 3, 1);
+  antenna(0).is_dead = true;
+  EXPECT_LT(worst_lag(20s), 900ms);
+  antenna(0).is_dead = false;
+  world.run_for(2s);
+  EXPECT_LT(lag(), 300ms);
+  EXPECT_THAT(flagged().within(sky->heard("in0")).runs(), IsEmpty());
+}
+
+TEST_F(SilentAntenna, IsNeverFlaggedIfTheGraphSaysSo) {
+  begin("abcd", 3, 0);
+  antenna(0).is_dead = true;
+  EXPECT_GT(worst_lag(30s), 29s);
+}
+
+TEST_F(SilentAntenna, IsFlaggedToTheRunsLastRound) {
+  options.rounds = 20 * kRate;
+  begin("abcd", 3, 1);
+  antenna(0).is_dead = true;
+  world.run_for(10s);
+  EXPECT_EQ(cluster.plan().state, RunState::done);
+}
+
+TEST_F(SilentAntenna, ThatNeverBeganIsGivenTenSeconds) {
+  prepare("abcd", 3, 1);
+  observe([&] { antenna(0).is_dead = true, antenna(1).lateness = 8s; });
+  EXPECT_LT(lag(), 900ms);
+  expect_whole(1);
+}
+
+TEST_F(SilentAntenna, ThatWasLateReturnsAsLateWithoutLoss) {
+  prepare("abcd", 3, 1);
+  observe([&] { antenna(0).lateness = 3s; });
+  antenna(0).is_dead = true;
+  EXPECT_LT(worst_lag(10s), 1s);
+  antenna(0).is_dead = false;
+  world.run_for(5s);
+  EXPECT_THAT(flagged().within(sky->heard("in0")).runs(), IsEmpty());
+}
+
+TEST_F(SilentAntenna, IsNotOneThatSendsInBursts) {
+  prepare("abcd", 3, 1);
+  observe([&] { antenna(0).burst_period = 3s; });
+  world.run_for(30s);
+  head().computer().cut_power();
+  world.run_for(30s);
+  EXPECT_LT(lag(), 300ms);
+  EXPECT_THAT(flagged().runs(), IsEmpty());
+}
+
+TEST_F(SilentAntenna, IsNotOneWhoseReceiversAreFrozen) {
+  begin("abcd", 3, 1);
+  for (SimMachine& each : cluster.machines()) {
+    if (&each == &head() || &each == &twin()) each.streams().freeze_receivers(2500ms);
+  }
+  world.run_for(6s);
+  expect_whole();
+}
+
+TEST_F(SilentAntenna, IsNotOneWhoseOnlyHearerIsCutOff) {
+  begin("abcde", 3, 1);
+  SimMachine& hearer = twin();
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &hearer) lose(each, soon(0s, 6s));
+  }
+  world.fabric().isolate(hearer.computer());
+  world.run_for(5s);
+  world.fabric().heal_all();
+  world.run_for(8s);
+  expect_whole();
+}
+
+TEST_F(SilentAntenna, IsNotMostOfTheArray) {
+  begin("abcd", 3, 1);
+  antenna(0).lateness = antenna(1).lateness = 30s;
+  world.run_for(35s);
+  expect_whole(0);
+  expect_whole(1);
+}
+
+TEST_F(SilentAntenna, ThoseThatDiedOneByOneAreStillFlaggedAfterARestartOfAll) {
+  begin("abcd", 3, 1);
+  for (const LogId feed : {0, 1}) {
+    antenna(feed).is_dead = true;
+    world.run_for(3s);
+  }
+  cut_all_power();
+  start_all();
+  world.run_for(20s);
+  for (const LogId feed : {0, 1, 2}) EXPECT_LT(lag(feed), 900ms);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
