@@ -49,6 +49,24 @@ class Listeners::Step {
     return reports.takes_work(id) && !reports.short_of_disk(id) && !reports.is_too_slow_to_lead(id);
   }
 
+  // A stream may come in bursts.
+  void follow_hearing() {
+    const auto has_long_been = [&](MachineId id, Reception reception) {
+      return on(id).reception == reception && unchanged(on(id)) >= kProof;
+    };
+    const bool is_sent =
+        std::ranges::any_of(list_, [&](const auto& entry) { return has_long_been(entry.first, Reception::hearing); });
+    std::erase_if(memory_.hears_since, [&](const auto& entry) {
+      const MachineId id = entry.first;
+      return plan_.listing(feed_, id) != Listing::listening || on(id).reception < Reception::silent ||
+             (has_long_been(id, Reception::silent) && (is_sent || unchanged(on(id)) >= kPatience));
+    });
+    for (const auto& [id, listing] : list_) {
+      if (listing == Listing::listening && on(id).reception == Reception::hearing)
+        memory_.hears_since.try_emplace(id, now_ - unchanged(on(id)));
+    }
+  }
+
   void follow_log(Round committed) {
     const Tail& tail = plan_.logs[feed_].tail;
     const bool is_open = tail.state == TailState::open;
@@ -82,6 +100,7 @@ class Listeners::Step {
   void keep_listening() {
     std::vector<MachineId> ranked = rank();
     if (reports_.calling_roll() && !ranked.empty()) return;
+    if (wanted_ > 1 && restart_in_turn(ranked)) return;
     if (memory_.on_trial != kNoMachine && on(memory_.on_trial).reception == Reception::hearing)
       memory_.on_trial = kNoMachine;
     const bool lacks_one_beside = std::ranges::none_of(ranked, [&](MachineId id) { return is_beside_node(id); });
@@ -94,11 +113,12 @@ class Listeners::Step {
 
     const std::span<const MachineId> best = std::span(ranked).first(wanted_);
     const auto beside = std::ranges::find_if(ranked, [&](MachineId id) { return is_beside_node(id); });
+    const bool awaits_restart = std::ranges::any_of(best, [&](MachineId id) { return is_stuck(id); });
     bool is_trying = false;
     for (const MachineId id : std::span(ranked).subspan(wanted_)) {
       if (beside != ranked.end() && id == *beside) continue;
-      if (is_spare(id, best)) close(id);
-      is_trying |= is_starting(id) || id == memory_.on_trial;
+      if (is_spare(id, best) && !(awaits_restart && hears(id))) close(id);
+      is_trying |= id == memory_.on_trial || (awaits_restart && hears(id));
     }
     if (wanted_ == 1) free_the_port(ranked);
     if (!is_trying && std::ranges::none_of(ranked, [&](MachineId id) { return is_starting(id); })) try_another(best);
@@ -112,7 +132,11 @@ class Listeners::Step {
   }
   bool is_up(MachineId id) const { return plan_.machines[id].up; }
   bool is_fit(MachineId id) const { return is_fit(reports_, id); }
-  bool hears(MachineId id) const { return on(id).reception == Reception::hearing && unchanged(on(id)) >= kProof; }
+  bool hears(MachineId id, Duration proof = kProof) const {
+    return memory_.hears_since.contains(id) && memory_.hears_since.at(id) + proof <= now_;
+  }
+  // Its new command fails, perhaps only since the old one has the port.
+  bool is_stuck(MachineId id) const { return on(id).is_outdated && !on(id).trouble.empty(); }
   bool anybody_hears() const {
     return std::ranges::any_of(list_, [&](const auto& entry) { return hears(entry.first); });
   }
@@ -161,6 +185,28 @@ class Listeners::Step {
     return id == memory_.on_trial || anybody_hears() || reports_.is_leaving(id);
   }
 
+  // Once the new command has been seen to start somewhere, and while another listener hears. Says whether it is at it.
+  bool restart_in_turn(std::span<const MachineId> ranked) {
+    if (const MachineId id = memory_.restarting; id != kNoMachine) {
+      const bool is_closing = plan_.listing(feed_, id) == Listing::closing && on(id).reception != Reception::closed;
+      if (is_closing && tried_at(id) > now_ - kPatience) return true;
+      if (is_fit(id)) open(id);
+      memory_.restarting = kNoMachine;
+      return true;
+    }
+    const auto stuck = std::ranges::find_if(ranked, [&](MachineId id) { return is_stuck(id); });
+    const auto has_started = [&](MachineId id) {
+      return reports_.current(id) != nullptr && !on(id).is_outdated && on(id).reception >= Reception::silent;
+    };
+    const auto stands_in = [&](MachineId id) { return id != *stuck && hears(id, kPatience) && !on(id).is_lossy; };
+    if (stuck == ranked.end() || std::ranges::none_of(ranked, stands_in)) return false;
+    if (std::ranges::none_of(ranked, has_started) && reports_.workers() > wanted_) return false;
+    close(*stuck);
+    memory_.restarting = *stuck;
+    memory_.tried_at[*stuck] = now_;
+    return true;
+  }
+
   // A machine that is leaving cannot wait for its successor to hear, if it is in that one's way.
   void free_the_port(std::span<const MachineId> ranked) {
     const MachineId holder = ranked.front();
@@ -175,7 +221,7 @@ class Listeners::Step {
     const auto is_down = [&](const auto& entry) { return !is_up(entry.first); };
     const bool may_be_heard_elsewhere = wanted_ > 1 || anybody_hears() || std::ranges::any_of(list_, is_down);
     const auto is_flawed = [&](MachineId id) {
-      return !is_fit(id) || on(id).is_lossy || on(id).reception == Reception::absent ||
+      return !is_fit(id) || is_stuck(id) || on(id).is_lossy || on(id).reception == Reception::absent ||
              (!hears(id) && may_be_heard_elsewhere);
     };
     const MachineId first = wanted_ > 1 ? best.front() : kNoMachine;
@@ -217,6 +263,7 @@ class Listeners::Step {
     list_[id] = Listing::closing;
     --load_.streams[id];
     if (hears(id) && !on(id).is_lossy) memory_.tried_at.erase(id);
+    memory_.hears_since.erase(id);
     if (id == memory_.on_trial) memory_.on_trial = kNoMachine;
   }
 
@@ -250,8 +297,9 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
     Memory& memory = feeds_.try_emplace(feed, Memory{.caught_up_at = now}).first->second;
     Step step(plan, graph, reports, feed, memory, load, now);
     const bool is_whole = progress.committed(feed) >= plan.options.rounds;
+    step.follow_hearing();
     step.follow_log(progress.committed(feed));
-    step.unlist(is_whole || !covering(plan, reports, feed).empty());
+    step.unlist(is_whole || !covering(feed).empty());
     if (plan.has_receiver(feed) && is_logging(plan.state) && !is_whole) {
       step.keep_listening();
     } else {
@@ -264,13 +312,11 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
   if (plan.bridge_s == 0 && !reports.calling_roll()) plan.bridge_s = default_bridge_s(plan, graph, reports);
 }
 
-std::vector<MachineId> Listeners::covering(const Plan& plan, const RunReports& reports, LogId feed) const {
+std::vector<MachineId> Listeners::covering(LogId feed) const {
   std::vector<MachineId> ids;
-  if (!plan.listed.contains(feed) || !feeds_.contains(feed) || !feeds_.at(feed).has_caught_up) return ids;
-  for (const auto& [id, listing] : plan.listed.at(feed)) {
-    const ReceiverReport* report = listing == Listing::listening ? reports.receiver(id, feed) : nullptr;
-    if (report != nullptr && report->reception == Reception::hearing && unchanged(*report) >= waited(feed) + kProof)
-      ids.push_back(id);
+  if (!feeds_.contains(feed) || !feeds_.at(feed).has_caught_up) return ids;
+  for (const auto& [id, since] : feeds_.at(feed).hears_since) {
+    if (since + kProof <= feeds_.at(feed).caught_up_at) ids.push_back(id);
   }
   return ids;
 }
@@ -280,13 +326,12 @@ Guard Listeners::guard_of(const Plan& plan, const RunReports& reports, LogId fee
       !is_logging(plan.state))
     return Guard::enough;
   std::vector<MachineId> silent;
-  bool is_heard = false;
+  const bool is_heard = feeds_.contains(feed) && !feeds_.at(feed).hears_since.empty();
   for (const auto& [id, listing] : plan.listed.at(feed)) {
     const ReceiverReport* report = listing == Listing::listening ? reports.receiver(id, feed) : nullptr;
     if (report != nullptr && report->reception == Reception::silent) silent.push_back(id);
-    is_heard |= report != nullptr && report->reception == Reception::hearing;
   }
-  const std::vector<MachineId> ids = is_heard ? covering(plan, reports, feed) : silent;
+  const std::vector<MachineId> ids = is_heard ? covering(feed) : silent;
   if (ids.size() < 2) return Guard::one_receiver;
   return reports.racks().beside(ids.front(), ids) == ids.size() ? Guard::one_rack : Guard::enough;
 }

@@ -2,6 +2,7 @@
 //
 //   unlisted  -> listening   It is beside the input node, or is tried in place of a listener that is not good enough.
 //   listening -> closing     Enough others hear; or it was tried in vain; or the run takes no more input.
+//   closing   -> listening   It was closed only to free its port for a new command, or is wanted again.
 //   closing   -> unlisted    Its receiver has gone, and the log has all that it kept.
 //   unlisted  -> closing     It reports unlogged samples.
 //
@@ -28,7 +29,7 @@ class Listeners {
   void steer(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress, Time now);
 
   // The machines that hear the stream, and have done since before the oldest sample that the log lacks.
-  std::vector<MachineId> covering(const Plan& plan, const RunReports& reports, LogId feed) const;
+  std::vector<MachineId> covering(LogId feed) const;
   Guard guard_of(const Plan& plan, const RunReports& reports, LogId feed) const;
   // For how long some sample has waited to be logged, as far as this coordinator has seen.
   Duration waited(LogId feed) const;
@@ -47,7 +48,10 @@ class Listeners {
     bool has_caught_up = false;          // Some mark has been reached.
     std::optional<Mark> mark;            // The next.
     std::map<MachineId, Time> tried_at;  // When each was last made to listen.
-    MachineId on_trial = kNoMachine;     // Listed by this coordinator beside enough others, and never seen to hear.
+    // Since when each listener has heard, but for short silences that all had.
+    std::map<MachineId, Time> hears_since;
+    MachineId restarting = kNoMachine;
+    MachineId on_trial = kNoMachine;  // Listed by this coordinator beside enough others, and never seen to hear.
   };
 
   std::map<LogId, Memory> feeds_;

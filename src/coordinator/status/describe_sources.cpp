@@ -36,10 +36,10 @@ std::string trouble_of(const ReceiverReport& report, bool is_heard) {
   return {};
 }
 
-void describe_receivers(const Plan& plan, const RunReports& reports, const Listeners& listeners, LogId feed,
-                        LogStatus& log, std::vector<std::string>& troubles) {
+void describe_receivers(const Plan& plan, const Listeners& listeners, LogId feed, LogStatus& log,
+                        std::vector<std::string>& troubles) {
   const MachineId head = plan.logs[feed].tail.head();
-  const std::vector<MachineId> covering = listeners.covering(plan, reports, feed);
+  const std::vector<MachineId> covering = listeners.covering(feed);
   log.unlogged_s = to_seconds(listeners.waited(feed));
   if (covering.size() > 1) log.standby = covering[covering.front() == head ? 1 : 0];
   const auto hears = [](const ReceiverStatus& each) { return each.report.reception == Reception::hearing; };
@@ -107,7 +107,7 @@ void describe_sources(const Plan& plan, const RunReports& reports, const RunStee
     for (const auto& [id, listing] : machines) {
       if (reports.receiver(id, feed) == nullptr) receivers.push_back({id, listing, {feed, Reception::absent}});
     }
-    describe_receivers(plan, reports, run.listeners(), feed, status.logs[feed], troubles);
+    describe_receivers(plan, run.listeners(), feed, status.logs[feed], troubles);
   }
   status.bridge_s = plan.listed.empty() ? 0 : plan.bridge_s;
 
