@@ -1,31 +1,36 @@
 #!/usr/bin/python3
-"""A feed waits, with two machines of five. Its only receiver dies before it has spooled what it heard.
+"""A feed waits, with two machines of five. Its only receiver dies with under half of --hold heard, and all is logged.
 
-`away`: it has spooled that, but its machine is down until the feed has gone on elsewhere.
-`unheard`: only the head's machine and etcd are off, so nobody chooses another to listen."""
+`away`: its machine is down until the feed has gone on elsewhere. What it had heard is then kept, and status names it.
+`unheard`: the head's machine and etcd are off, so nobody chooses another to listen. The standby has the samples."""
 # Bug: 2303
 # Cases: away, unheard
 import sys
 
-from support.lab import (PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, flagged_rounds, need, ok,
-                         power_off, until, write_graph)
+from support.lab import (FRAME, PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, flagged_rounds, need, ok,
+                         power_off, steady, until, write_graph)
 
 CASE = sys.argv[1] if sys.argv[1:] else "memory"
 
+
+def keeps_the_wait():
+    return any(each["machine"] == head and each["kept"] and each["kept"][0] <= first and each["kept"][1] >= last
+               and each["kept_bytes"] >= (last - first) * FRAME for each in dish(c).get("receivers", []))
+
+
 with Lab() as c:
     cluster_with_ports(c, 5)
-    write_graph(c, f"{RECEIVE} --hold {60 if CASE == 'memory' else 2}")
+    write_graph(c, f"{RECEIVE} --hold {60 if CASE == 'memory' else 2}", standby=CASE == "unheard")
     ok(c("submit", c.graph, "--machines", 5))
     need(until(lambda: c.healthy() and dish(c).get("source_pid"), 60), "no source")
     digitiser = Digitiser(c)
     need(until(lambda: dish(c).get("acked", 0) > 2 * PER_SECOND, 60), "no samples")
-    need(before := until(lambda: dish(c)), "the feed does not settle")
+    need(before := steady(c) if CASE == "unheard" else until(lambda: dish(c)), "the feed does not settle")
     head, staying = before["machines"][:2]
     away = ["etcd", head] if CASE == "unheard" else [name for name in c.machines if name not in (head, staying)]
     power_off(c, away)
     # A receiver that a busy host has brought about must not save them.
-    digitiser.deaf = {name for name in c.machines if name != head
-                      and (CASE != "unheard" or "listening on" in (c.root / f"{name}.log").read_text())}
+    digitiser.deaf = set(c.machines) - {before["standby"] if CASE == "unheard" else head}
     first = digitiser.sent + PER_SECOND
     last = first + 10 * PER_SECOND
     need(until(lambda: digitiser.sent > last + 2 * PER_SECOND, 60), "the digitiser stands still")
@@ -35,6 +40,11 @@ with Lab() as c:
     for name in [head] * (CASE == "memory") + away:
         c.start(name)
     need(until(lambda: dish(c).get("acked", 0) > last, 90), "the feed does not go on")
+    if CASE == "away":
+        c.start(head)
+        assert until(keeps_the_wait, 60), dish(c)
+        assert f"of feed dish on {head}" in ok(c("status")).decode()
+        sys.exit(0)
     lost = [number for number in flagged_rounds(c, first) if number < last]
     print(f"{len(lost)} of the rounds from {first} to {last} are lost")
     sys.exit(int(bool(lost)))

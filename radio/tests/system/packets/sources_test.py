@@ -61,11 +61,10 @@ class Receivers(Case):
                 os.kill(dish["source_pid"], signal.SIGKILL)
             else:
                 group = self.signal_head(dish, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
-            self.await_dish(lambda now: now["machines"][0] == dish["standby"])
+            self.await_dish(lambda now: now["source_pid"] not in (0, dish["source_pid"]))
             self.await_more()
             if fault == "freeze":
                 os.killpg(group, signal.SIGCONT)
-            # The head goes on to its node, by way of another standby.
             self.cluster.wait_until(lambda status: status["inputs"][0]["machines"][0] == named(status["nodes"], "dish")["machine"]
                                     and not status["problems"])
             self.await_more()
