@@ -88,6 +88,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 **The observatory**
 
 - [The correlator's arithmetic](observatory/correlator-same-bits.md)
+- [An order holds when it says, or is refused](observatory/orders-hold-or-are-refused.md)
 - [Faster kernels, with the same bits](observatory/faster-kernels.md)
 - [Transforms that span rounds](observatory/transforms-that-span-rounds.md)
 - [Tied-array beams](observatory/tied-array-beams.md)
@@ -893,3 +894,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
 - [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)
+- [2510: An export to a URL writes a local folder](bugs/2510-export-to-a-url.md)
+- [2511: A guest's archive does not name the feeds that it leaves out](bugs/2511-archive-lacks-the-hosts-other-feeds.md)
+- [2512: The next correlator forgets the field, gains and flags](bugs/2512-next-correlator-forgets-orders.md)
+- [2519: An archive needs a library that nothing names](bugs/2519-archive-needs-an-unnamed-library.md)

@@ -16,9 +16,9 @@ The clock is passed over if the logs keep their pace though they are over a seco
 
 **A second fix.** The clock was still passed over in an outage of over ten minutes, and since [2062](2062-scan-now-in-a-fresh-recording.md) in any run that was submitted over a minute late. Now an `operate` that has once seen the logs at the clock's pace, and within a second of it, goes by the clock in both. That costs nothing more.
 
-**What is open.** An `operate` that is started only during such an outage. It sees logs that stand behind the clock, just as those of a recording do between two files, and for those the clock is wrong.
-We thought of taking a run for live once its logs pass the time of its submission. But files that are fed while the next is being recorded do that too, and would get a wrong answer with no failure at all.
-`radio/tests/system/attendant/scan_now_is_not_backdated_in_a_late_run.py` shows it.
+**The last fix: refuse the twin.** An `operate` that is started only during such an outage sees logs that stand behind the clock, just as those of a recording do between two files. It now refuses `now` there, and `--now clock` or `--now logs` settles it. See [orders hold or are refused](../observatory/orders-hold-or-are-refused.md).
+We thought of taking a run for live once its logs pass the time of its submission. But files that are fed while the next is being recorded do that too.
+`radio/tests/system/attendant/scan_now_is_not_backdated_in_a_late_run.py` and `ControllerLateTest` have the cases.
 
 **Test.** `radio/tests/system/attendant/scan_now_is_not_backdated_by_an_outage.py`
 

@@ -1,6 +1,6 @@
 # 1923: A file of gains puts the next scan off
 
-**Open.** While the antennas stand, the operator loads a bandpass of 4,096 lines, which is confirmed at once. A `scan now` after it begins 8.8 s late, at 500 rounds a second. Until then, what the dishes sample on the new field is given to the old one. 512 inputs of 4,096 channels would make that 105 s at 20,000 rounds a second. Only the round in the confirmation shows it.
+**How it showed.** While the antennas stand, the operator loads a bandpass of 4,096 lines, which is confirmed at once. A `scan now` after it begins 8.8 s late, at 500 rounds a second. Until then, what the dishes sample on the new field is given to the old one. 512 inputs of 4,096 channels would make that 105 s at 20,000 rounds a second. Only the round in the confirmation shows it.
 
 **Promise.** `now` is when the next integration begins, and no sum holds another field (docs/correlator.md).
 
@@ -12,8 +12,7 @@ On a starved host the same trial gave 2.5 to 11 s.
 **A side effect, now fixed.** While the lines wait, the attendant and other orders may take rounds that they need. So `gains FILE from=R` could miss R, where 5a247431 had met it. A file for a round that is still to come now waits only while it has a minute to spare (`ControllerLiveTest.AFileOfGainsKeepsItsRoundThoughTheOperatorIsHeldUp`).
 The cost is that a file with less to spare is logged at once, and so puts a later scan off as before.
 
-**What remains.** If the antennas stand or catch up, the file is logged at once, as the test has it. To pace it then would make `operate` wait for ever on a run that is fed only after it returns. An order that is confirmed is logged, and no later one can come before it, so only a control frame that holds a whole file could cure that.
-A frame has 64 bytes, and the test's file 64 KiB of gains and phases. To join equal lines would pass the test, whose lines are all alike, and help no real bandpass. To pack four channels into a frame, as floats, would still leave 2 s there, and 26 s in the large array.
+**The last fix.** No file is logged ahead of the antennas any more. One that cannot go in step with them is refused, and so is a `now` whose round other orders have taken. See [orders hold or are refused](../observatory/orders-hold-or-are-refused.md).
 
 **Test.** `radio/tests/system/attendant/scan_is_not_put_off_by_a_file_of_gains.py`
 

@@ -73,10 +73,11 @@ class Cluster:
         self._options = [f"--{option}={value}" for option, value in options.items() if value]
 
     def submit(self, graph, *, name=None, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None,
-               machines=None, fixed_heads=False, timeout=300, feeds_of=None, start=None, stop=None):
+               machines=None, fixed_heads=False, timeout=300, feeds_of=None, start=None, stop=None, after=None):
         """Starts or resumes a Graph or a graph file, as `tidelock submit` does. Returns the run's name once it runs.
 
         With `feeds_of`, it follows that run's feeds. `start` and `stop` are each a round, a datetime or "now".
+        `after` names the correlator whose orders it goes on with, or is "none".
         """
         pacings = _native.Pacing.__members__
         if pacing not in pacings:
@@ -84,8 +85,8 @@ class Cluster:
         if rate not in (None, "max") and not 0 < rate < 1e12:
             raise BadInput("the rate must be a positive number of rounds per second, or 'max'")
         with graph_file(graph) as path:
-            if (feeds_of, start, stop) != (None, None, None):
-                words = flags({"feeds-of": feeds_of, "from": start, "to": stop, "name": name, "rounds": rounds, "rate": rate,
+            if (feeds_of, start, stop, after) != (None, None, None, None):
+                words = flags({"feeds-of": feeds_of, "from": start, "to": stop, "name": name, "rounds": rounds, "rate": rate, "after": after,
                                "pacing": pacing, "synthetic": synthetic, "retain": retain, "wait": timeout,
                                "machines": machines or self._machines})
                 return json.loads(self._command("submit", anchored(path), "--json", *words, *["--fixed-heads"] * fixed_heads))["name"]

@@ -74,6 +74,7 @@ void ClusterFeeds::report(const Status& status) {
     if (!is_recording) progress.filtered = std::min(progress.filtered, status.nodes.at(input.filter_bank).report.round);
   }
   const Plan& plan = session_.view().plan();
+  progress.begins = plan.options.late_start().cut;
   for (const LogLayout& log : plan.logs) {
     if (log.borrowed) progress.held_back.insert(log.name), progress.flagged[log.name] = 0;  // Its own run flags it.
   }

@@ -2,6 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cli/common/succession.hpp"
 #include "cluster/live_run.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "radio/cli/cluster_feeds.hpp"
@@ -12,11 +13,14 @@ namespace {
 
 constexpr Duration kLastOrderPatience = 2s;
 constexpr Duration kReadPeriod = 50ms;
+constexpr Duration kSuccessorPeriod = 1s;
 constexpr std::size_t kMostWaiting = 4096;  // Lines.
 
 struct Options {
   ClusterOptions cluster;
   std::string orders;
+  radio::Now now = radio::Now::unstated;
+  bool this_run_only = false;
 };
 
 const Plan& plan_with_the_feeds(ClientSession& session) {
@@ -25,21 +29,28 @@ const Plan& plan_with_the_feeds(ClientSession& session) {
   return session.of_host().view().plan();
 }
 
+radio::Timekeeping timekeeping_of(const Plan& plan, radio::Now now, std::int64_t start_s) {
+  const auto is_receiver = [](const auto& source) { return source.second.kind == SourceKind::receiver; };
+  return {now, is_live_run(plan, start_s), std::ranges::any_of(plan.options.sources, is_receiver)};
+}
+
 // Connects a controller to a cluster and to the operator.
 class Console {
  public:
-  Console(ClientSession& session, const Graph& graph, const std::string& orders, Duration began_at)
+  Console(ClientSession& session, const Graph& graph, const Options& options, Duration began_at,
+          const std::string& successor)
       : loop_(session.loop()),
         is_recording_(graph.outputs.empty()),
         correlator_(radio::Correlator::in(graph)),
-        is_live_(is_live_run(plan_with_the_feeds(session), correlator_.observation.start)),
+        successor_(successor),
+        timekeeping_(timekeeping_of(plan_with_the_feeds(session), options.now, correlator_.observation.start)),
         feeds_(session, correlator_, std::bind_front(&Console::take, this), [this] { controller_.advance(); }),
-        controller_(correlator_, feeds_.opener(), say) {
+        controller_(correlator_, feeds_.opener(), say, std::bind_front(&Console::complain, this), timekeeping_) {
     read_standard_input(began_at);
     keep_reading();
     // A mistake here ends the command, before anything is logged.
-    if (orders.empty()) return;
-    radio::for_each_line(read_file(orders), orders,
+    if (options.orders.empty()) return;
+    radio::for_each_line(read_file(options.orders), options.orders,
                          [&](radio::Words words) { from_file_.push_back(parse(words, began_at)); });
   }
 
@@ -59,12 +70,21 @@ class Console {
     std::fflush(stdout);
   }
 
+  void complain(const std::string& line) {
+    fmt::print(stderr, "{}\n", line);
+    mistaken_ = true;
+  }
+
   radio::Order parse(radio::Words words, Duration given_at) const {
     if (is_recording_ && words[0] != "missing" && words[0] != "back")
       throw BadInput("a recording takes only `missing` and `back`; give other orders to its guests, with --run");
     radio::Order order = radio::Order::parse(words, correlator_, read_file);
-    // The clock says nothing of where a recording has got to.
-    if (is_live_ || controller_.has_kept_to_clock()) order.given_at = given_at;
+    if (!order.frames.empty() && !successor_.empty()) {
+      throw BadInput(fmt::format(
+          "run {} follows this one, and would not get that order; give it to each, with `operate --this-run-only`",
+          successor_));
+    }
+    order.given_at = given_at;
     return order;
   }
 
@@ -105,8 +125,7 @@ class Console {
       try {
         controller_.obey(parse(typed_.front().first, typed_.front().second));
       } catch (const BadInput& error) {
-        fmt::print(stderr, "{}\n", error.what());
-        mistaken_ = true;
+        complain(error.what());
       }
     }
   }
@@ -114,7 +133,8 @@ class Console {
   Loop& loop_;
   bool is_recording_;
   const radio::Correlator correlator_;
-  bool is_live_;
+  const std::string& successor_;
+  radio::Timekeeping timekeeping_;
   ClusterFeeds feeds_;
   radio::Controller controller_;
   std::vector<radio::Order> from_file_;
@@ -133,8 +153,18 @@ int operate(const Options& options) {
   const Graph graph = session.graph();
   if (graph.feeds.empty()) throw BadInput("this graph has no feeds, so there is nothing to operate");
   const bool had_ended = !session.view().plan().under_way();
-  Console console(session, graph, options.orders, began_at);
-  session.run_until([&] { return console.done() || console.run_ended() || options.cluster.is_stopped(); });
+  std::string successor;
+  const auto look_for_successor = [&] {
+    if (options.this_run_only) return;
+    try {
+      successor = successor_of(session, session.view().plan(), kSuccessorPeriod);
+    } catch (const Failure&) {  // While the cluster does not answer, no run can be submitted either.
+    }
+  };
+  look_for_successor();
+  Console console(session, graph, options, began_at, successor);
+  const auto is_over = [&] { return console.done() || console.run_ended() || options.cluster.is_stopped(); };
+  while (!session.run_until(is_over, kSuccessorPeriod)) look_for_successor();
   // An order may still be on its way down a pipe.
   session.run_until([&] { return console.has_unlogged_orders() || console.input_ended(); }, kLastOrderPatience);
   if (console.has_unlogged_orders()) throw Failure("the run has ended, and not every order was logged");
@@ -146,6 +176,13 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("--orders", options->orders, "Orders to obey before those on standard input")->type_name("FILE");
+  app.add_option_function<std::string>(
+         "--now",
+         [options](const std::string& by) { options->now = by == "clock" ? radio::Now::clock : radio::Now::logs; },
+         "What `now` is while the logs are behind: the clock for a live run, the logs for a recording")
+      ->check(CLI::IsMember({"clock", "logs"}));
+  app.add_flag("--this-run-only", options->this_run_only,
+               "Give orders though the next correlator is submitted already");
   app.footer(std::string(
                  "It ends once its input has, every order is logged and no antenna is missing. An order is a line:\n") +
              radio::kOrders);

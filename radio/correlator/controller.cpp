@@ -1,11 +1,13 @@
 #include "radio/correlator/controller.hpp"
 
 #include <bit>
+#include <utility>
 
 namespace tidelock::radio {
 namespace {
 
-constexpr Duration kWatch = 1s;  // Several times what the attendant's flags come apart.
+constexpr Duration kWatch = 1s;     // Several times what the attendant's flags come apart.
+constexpr double kMostPutOffS = 2;  // By which other orders may delay one for `now`.
 
 Round flagged(const Progress& progress, const std::string& feed) {
   return progress.flagged.contains(feed) ? progress.flagged.at(feed) : 0;
@@ -15,12 +17,17 @@ bool changes_schedule(const ControlFrame& frame) { return std::bit_cast<Correcti
 
 }  // namespace
 
-Controller::Controller(const Correlator& correlator, OpenFeed open, Say say)
-    : correlator_(correlator), open_(std::move(open)), say_(std::move(say)) {}
+Controller::Controller(const Correlator& correlator, OpenFeed open, Say say, Say refuse, Timekeeping timekeeping)
+    : correlator_(correlator),
+      open_(std::move(open)),
+      say_(std::move(say)),
+      refuse_(std::move(refuse)),
+      timekeeping_(timekeeping) {}
 
 void Controller::obey(const Order& order) {
-  for (const ControlFrame& frame : order.frames)
-    unconfirmed_.push_back({frame, order.frames.size() > correlator_.polarisations});
+  const bool has_many = order.frames.size() > correlator_.polarisations;
+  std::size_t untried = has_many ? order.frames.size() : 0;
+  for (const ControlFrame& frame : order.frames) unconfirmed_.push_back({frame, has_many, std::exchange(untried, 0)});
   if (!order.frames.empty()) unconfirmed_.back().completes = order;
   for (const std::string& input : order.inputs) {
     if (order.verb == Order::Verb::back) {
@@ -107,47 +114,94 @@ Controller::Sampling Controller::sampling() const {
       static_cast<double>(array_rounds_.back().second - array_rounds_.front().second) * correlator_.round_seconds();
   if (logged_s > 1.5 * std::max(watched_s, to_seconds(kWatch))) return Sampling::otherwise;
   if (watched_s < to_seconds(kWatch)) return Sampling::not_yet_known;
+  if (logged_s == 0) return Sampling::standing;
   return logged_s < 0.5 * watched_s ? Sampling::otherwise : Sampling::in_real_time;
 }
 
 // Logs that keep their pace far from a clock that they once kept to show that it has been set.
 void Controller::compare_with_clock(Duration unix_time) {
-  if (sampling() != Sampling::in_real_time) return;
+  if (sampling() != Sampling::in_real_time || (has_kept_to_clock_ && timekeeping_.has_receivers)) return;
   const double logged_s = static_cast<double>(array_rounds_.back().second) * correlator_.round_seconds();
   const double apart_s = to_seconds(unix_time) - static_cast<double>(correlator_.observation.start) - logged_s;
   has_kept_to_clock_ = std::abs(apart_s) <= to_seconds(has_kept_to_clock_ ? 1min : kWatch);
 }
 
-// The round that was being sampled then, if the logs are behind that; or else 0. Logs that keep their pace all the
-// same show that the clock is wrong, and those that are very far behind, and were never seen near it, are a
-// recording's.
-std::optional<Round> Controller::by_the_clock(Duration unix_time) const {
-  constexpr double kLongestOutageS = 600;
-  const double seconds = to_seconds(unix_time) - static_cast<double>(correlator_.observation.start);
-  const double behind_s = seconds - static_cast<double>(array_rounds_.back().second) * correlator_.round_seconds();
-  if (behind_s <= 0 || (behind_s > kLongestOutageS && !has_kept_to_clock_)) return 0;
-  if (behind_s > to_seconds(kWatch)) {
-    if (sampling() == Sampling::not_yet_known) return {};
-    if (sampling() == Sampling::in_real_time) return 0;
-  }
-  return std::min(static_cast<Round>(seconds / correlator_.round_seconds()), progress_.rounds - 1);
+// Nothing while the logs have yet to be watched, and `unstated` if they could be either kind.
+std::optional<Now> Controller::meaning_of_now(double behind_s) const {
+  constexpr double kLongestWaitS = 7 * 86400;  // No receiver takes older stamps for those of tonight.
+  constexpr double kUsualOutageS = 600;
+  if (timekeeping_.now != Now::unstated) return timekeeping_.now;
+  if (behind_s <= to_seconds(kWatch) || has_kept_to_clock_) return Now::clock;
+  if (behind_s > kLongestWaitS || progress_.acked.size() == 1) return Now::logs;
+  if (sampling() == Sampling::not_yet_known) return {};
+  if (sampling() == Sampling::in_real_time) return timekeeping_.has_receivers ? Now::unstated : Now::logs;
+  return timekeeping_.was_submitted_in_time && behind_s <= kUsualOutageS ? Now::clock : Now::unstated;
 }
 
-// No order can come before one that is logged. So gains by channel, of which there may be millions, keep just ahead of
-// antennas that are sampling. They go in bursts, between which another operator can get in. To wait may cost them
-// rounds, so those for a round that is still to come wait only if they have plenty to spare.
+Controller::Turn Controller::drop(const Queue::iterator& first, std::size_t frames, const std::string& reason) {
+  const auto end = first + static_cast<std::ptrdiff_t>(frames);
+  refuse_(fmt::format("not done, that {}: {}", end[-1].completes->effect, reason));
+  unconfirmed_.erase(first, end);
+  return Turn::dropped;
+}
+
+Controller::Turn Controller::try_now(const Queue::iterator& order) {
+  if (!order->given) order->given = progress_;
+  if (!order->due) {
+    const double given_s = to_seconds(order->completes->given_at) - static_cast<double>(correlator_.observation.start);
+    const double behind_s = given_s - static_cast<double>(array_rounds_.back().second) * correlator_.round_seconds();
+    const std::optional<Round> logged = present(*order->given);
+    const std::optional<Now> now = meaning_of_now(behind_s);
+    if (!logged || !now) return Turn::wait;
+    if (now == Now::unstated) {
+      return drop(order, 1,
+                  fmt::format("the logs are {:.0f} s behind the clock, so `now` is not known; give a time, or `operate "
+                              "--now clock` for a live run, or `--now logs` for a recording",
+                              behind_s));
+    }
+    const Round timed = now == Now::clock && given_s > 0 ? std::min(rounds_in(given_s), progress_.rounds - 1) : 0;
+    order->due = std::max(*logged, timed);
+  }
+  const Round latest = std::max({*order->due, due_by_the_array(), progress_.begins}) + rounds_in(kMostPutOffS);
+  if (control_->end() <= latest + leap()) return Turn::send;
+  return drop(order, 1,
+              fmt::format("earlier orders have filled the control feed up to round {}; give a time after that",
+                          control_->end()));
+}
+
+// No order can come before one that is logged, and the control feed carries one line a round. So a file that would put
+// others off is taken only if it can go in step with the antennas, and still be in time for its round.
+Controller::Turn Controller::try_file(const Queue::iterator& first) {
+  constexpr double kSpareS = 10;  // For a failover.
+  const std::size_t lines = first->untried;
+  const Round end = control_->end() + lines;
+  if (end <= std::max(due_by_the_array(), progress_.begins) + rounds_in(kMostPutOffS / 2)) {
+    for (auto line = first; line != first + static_cast<std::ptrdiff_t>(lines); ++line) line->is_one_of_many = false;
+  } else if (sampling() == Sampling::not_yet_known) {
+    return Turn::wait;
+  } else if (sampling() == Sampling::standing) {
+    return drop(first, lines,
+                fmt::format("its {} lines take a round each, and the antennas stand; give it while they sample, or "
+                            "with `correlator --gains`",
+                            lines));
+  } else if (const Round from = std::bit_cast<Correction>(first->frame).from;
+             from > control_->end() && from < end + rounds_in(kSpareS)) {
+    return drop(
+        first, lines,
+        fmt::format("its {} lines take a round each; give from={} or later", lines, end + rounds_in(2 * kSpareS)));
+  }
+  first->untried = 0;
+  return Turn::send;
+}
+
+// A long file goes in bursts, between which another operator can get in.
 bool Controller::must_wait(const Unconfirmed& order) const {
   if (!order.is_one_of_many) return false;
   constexpr double kBurstS = 0.5;
   constexpr double kMarginS = 0.25;  // Before the attendant.
-  constexpr double kPlentyS = 60;
   const double round_s = correlator_.round_seconds();
-  const Round from = std::bit_cast<Correction>(order.frame).from;
-  const Round with_plenty = control_->end() + unconfirmed_.size() + static_cast<Round>(kPlentyS / round_s);
-  if (from >= control_->end() && from < with_plenty) return false;
   const double least_s = static_cast<double>(array_rounds_.back().second) * round_s + correlator_.lead_s + kMarginS;
-  const auto end = static_cast<Round>(std::llround(std::ceil(least_s / kBurstS) * kBurstS / round_s));
-  return control_->end() >= end && sampling() != Sampling::otherwise;
+  return control_->end() >= static_cast<Round>(std::llround(std::ceil(least_s / kBurstS) * kBurstS / round_s));
 }
 
 // The control feed leads only the slowest antenna, which may have died a while ago. The median one says how far the
@@ -208,24 +262,19 @@ void Controller::send_orders() {
   push_idle(*control_, first_carrier_);
   for (auto next = unconfirmed_.begin(); next != unconfirmed_.end(); ++next) {
     if (next->carrier) continue;
-    if (must_wait(*next)) {
+    Turn turn = next->untried > 0 ? try_file(next) : Turn::send;
+    if (turn == Turn::send && must_wait(*next)) {
       // A scan may go first, since it does not matter to the gains.
       const auto scan =
           std::find_if(next, unconfirmed_.end(), [](const Unconfirmed& each) { return changes_schedule(each.frame); });
       if (scan == unconfirmed_.end()) return;
       std::rotate(next, scan, scan + 1);
     }
+    if (turn == Turn::send && next->completes && next->completes->is_for_now) turn = try_now(next);
+    if (turn == Turn::dropped && unconfirmed_.empty()) control_.reset();
+    if (turn != Turn::send) return;
     Unconfirmed& order = *next;
-    if (order.completes && order.completes->is_for_now) {
-      if (!order.given) order.given = progress_;
-      if (!order.due) {
-        const std::optional<Round> logged = present(*order.given);
-        const std::optional<Round> timed = by_the_clock(order.completes->given_at);
-        if (!logged || !timed) return;
-        order.due = std::max(*logged, *timed);
-      }
-      push_idle(*control_, *order.due);
-    }
+    if (order.due) push_idle(*control_, *order.due);
     if (control_->room() == 0) return;
     order.carrier = control_->end();
     control_->push(Buffer::copy_of(order.frame));

@@ -22,25 +22,6 @@ struct HistoryReader final : Stage {
   OrderHistory history;
 };
 
-LoggedOrders orders_before(const Graph& source, Round cut, const StateOf& state_of) {
-  const auto insist_on = [&](bool holds, const char* reason) {
-    insist(holds, fmt::format("the orders that were given before round {} cannot be told, since {}; replay --from 0",
-                              cut, reason));
-  };
-  const auto keeper = std::ranges::find_if(source.nodes, [](const NodeSpec& node) {
-    return node.stage == "label" && takes_orders(node) && node.params.contains("orders");
-  });
-  insist_on(keeper != source.nodes.end(), "the run's stages did not keep them");
-  const auto node = static_cast<NodeId>(keeper - source.nodes.begin());
-  const std::optional<Buffer> state = state_of(node);
-  if (!state) return orders_of(setup_of(source, node));
-  HistoryReader reader;
-  std::ignore = restore_state(reader, state->view());  // The rest of the stage's state is left over.
-  insist_on(reader.history.end() == cut, "the checkpoint has those of other rounds");
-  insist_on(reader.history.complete(), "they were too many");
-  return reader.history.orders();
-}
-
 // Corrections know an input by its number. This gives each filter bank's, by the node that its voltages start from.
 std::multimap<std::string, std::int64_t> inputs_of(const Graph& graph) {
   std::multimap<std::string, std::int64_t> numbers;
@@ -102,6 +83,45 @@ void pass_on_grid(const Graph& source, Graph& graph) {
          "with `tidelock correlator`");
 }
 
+// For each node that takes orders: those that concern it.
+std::map<NodeId, LoggedOrders> deal_out(const LoggedOrders& orders, const Graph& graph) {
+  LoggedOrders for_all;
+  std::map<std::int64_t, LoggedOrders> for_one;
+  for (const LoggedOrder& order : orders) {
+    const std::uint16_t input = order.is_correction() ? order.correction().input : Correction::kAllInputs;
+    (input == Correction::kAllInputs ? for_all : for_one[input]).push_back(order);
+  }
+  std::map<NodeId, LoggedOrders> dealt;
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    const NodeSpec& node = graph.nodes[id];
+    if (!takes_orders(node)) continue;
+    if (!is_filter_bank(node)) {
+      dealt[id] = node.stage == "label" ? orders : for_all;
+      continue;
+    }
+    std::ranges::merge(for_all, for_one[known_as({node.params})], std::back_inserter(dealt[id]), {},
+                       &LoggedOrder::round, &LoggedOrder::round);
+  }
+  return dealt;
+}
+
+// The same order, carried by an earlier round, and holding from when it did.
+LoggedOrder given_in_advance(const LoggedOrder& order, Round round, const OrderGrid& grid, double rounds_per_s) {
+  if (order.is_schedule_change()) {
+    ScheduleChange change = order.schedule_change();
+    const Round step = change.kind == ScheduleChange::kAdd ? grid.integration : 1;
+    if (change.scan.from < order.round) change.scan.from = divide_up(order.round, step) * step;
+    return {round, std::bit_cast<ControlFrame>(change)};
+  }
+  Correction correction = order.correction();
+  if (correction.from < order.round) {
+    if (correction.delay_rate != 0 && rounds_per_s > 0)
+      correction.delay_s += correction.delay_rate * static_cast<double>(order.round - correction.from) / rounds_per_s;
+    correction.from = order.round;
+  }
+  return {round, std::bit_cast<ControlFrame>(correction)};
+}
+
 }  // namespace
 
 bool plans_other_fields(const Graph& source, const Graph& graph) {
@@ -130,28 +150,68 @@ bool takes_orders(const Graph& graph) {
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
   check_numbering(source, graph);
   pass_on_grid(source, graph);
-  LoggedOrders orders = cut == 0 ? LoggedOrders() : orders_before(source, cut, state_of);
+  LoggedOrders orders = orders_before(source, cut, state_of);
   std::erase_if(orders, fixes_schedule);
   if (new_centre(source, graph)) {
     const ScheduleChange fix = {ScheduleChange::kTag, ScheduleChange::kFix};
     orders.insert(orders.begin(), {0, std::bit_cast<ControlFrame>(fix)});
   }
   if (cut == 0 && orders.empty()) return;
-  LoggedOrders for_all;
-  std::map<std::int64_t, LoggedOrders> for_one;
-  for (const LoggedOrder& order : orders) {
-    const std::uint16_t input = order.is_correction() ? order.correction().input : Correction::kAllInputs;
-    (input == Correction::kAllInputs ? for_all : for_one[input]).push_back(order);
+  for (const auto& [node, own] : deal_out(orders, graph)) graph.nodes[node].params["orders"] = to_parameter(own);
+}
+
+LoggedOrders orders_before(const Graph& source, Round cut, const StateOf& state_of) {
+  const auto insist_on = [&](bool holds, const char* reason) {
+    insist(holds, fmt::format("the orders that were given before round {} cannot be told, since {}; replay --from 0",
+                              cut, reason));
+  };
+  const auto keeper = std::ranges::find_if(source.nodes, [](const NodeSpec& node) {
+    return node.stage == "label" && takes_orders(node) && node.params.contains("orders");
+  });
+  if (cut == 0 && keeper == source.nodes.end()) return {};
+  insist_on(keeper != source.nodes.end(), "the run's stages did not keep them");
+  const auto node = static_cast<NodeId>(keeper - source.nodes.begin());
+  const std::optional<Buffer> state = cut == 0 ? std::nullopt : state_of(node);
+  if (!state) return orders_of(setup_of(source, node));
+  HistoryReader reader;
+  std::ignore = restore_state(reader, state->view());  // The rest of the stage's state is left over.
+  insist_on(reader.history.end() == cut, "the checkpoint has those of other rounds");
+  insist_on(reader.history.complete(), "they were too many");
+  return reader.history.orders();
+}
+
+std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrders& orders, Round begins,
+                                          const Graph& graph) {
+  insist(takes_orders(graph), "the graph takes no orders; write it with `correlator --control`, or give --after none");
+  const OrderGrid night = grid_of(source).value_or(OrderGrid{.integration = 1});
+  const bool has_its_channels = grid_of(graph).value_or(OrderGrid{}).channels == night.channels;
+  const bool has_own_field = new_centre(source, graph).has_value();
+  std::map<std::int64_t, std::int64_t> numbers;
+  const auto before = inputs_of(source);
+  for (const auto& [name, number] : inputs_of(graph)) {
+    if (const auto old = before.find(name); old != before.end()) numbers[old->second] = number;
   }
-  for (NodeSpec& node : graph.nodes) {
-    if (!takes_orders(node)) continue;
-    LoggedOrders own;
-    if (is_filter_bank(node)) {
-      std::ranges::merge(for_all, for_one[known_as({node.params})], std::back_inserter(own), {}, &LoggedOrder::round,
-                         &LoggedOrder::round);
+  LoggedOrders inherited;
+  for (LoggedOrder order : orders) {
+    if (order.is_schedule_change() && has_own_field) continue;
+    if (order.is_correction()) {
+      Correction correction = order.correction();
+      if (correction.input != Correction::kAllInputs) {
+        if (!numbers.contains(correction.input)) continue;
+        correction.input = static_cast<std::uint16_t>(numbers.at(correction.input));
+      }
+      insist(has_its_channels || (correction.fields & Correction::kChannels) == 0,
+             "gains were ordered for other channels than the graph has; give --after none, and order them anew");
+      order.frame = std::bit_cast<ControlFrame>(correction);
     }
-    node.params["orders"] = to_parameter(is_filter_bank(node) ? own : node.stage == "label" ? orders : for_all);
+    inherited.push_back(order.round > begins ? given_in_advance(order, begins, night, source.rate) : order);
   }
+  std::vector<InheritedList> lists;
+  for (const auto& [node, own] : deal_out(inherited, graph)) {
+    if (!own.empty())
+      lists.push_back({graph.nodes[node].name, "orders", std::get<std::vector<std::int64_t>>(to_parameter(own))});
+  }
+  return lists;
 }
 
 }  // namespace tidelock::radio

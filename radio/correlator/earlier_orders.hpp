@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "graph/graph.hpp"
-#include "radio/stages/frames.hpp"
+#include "graph/guest_span.hpp"
+#include "radio/stages/orders.hpp"
 
 namespace tidelock::radio {
 
@@ -21,5 +21,12 @@ using StateOf = std::function<std::optional<Buffer>(NodeId)>;
 // Sets the stages' `orders`, and the `order_grid` that those and the feed's were given on.
 // Throws BadInput if the source cannot tell them all, or they would mean something else.
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph);
+
+// Those in the source's checkpoint at the cut. Throws BadInput.
+LoggedOrders orders_before(const Graph& source, Round cut, const StateOf& state_of);
+// For a guest that takes over from the source, and goes on to take orders of its own. Antennas are matched by name.
+// Throws BadInput if they would mean something else.
+std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrders& orders, Round begins,
+                                          const Graph& graph);
 
 }  // namespace tidelock::radio

@@ -33,6 +33,7 @@ struct Progress {
   std::set<std::string> collected;       // Feeds that have receivers, which only their heads flag.
   Round rounds = kForever;               // At which the run ends.
   std::map<std::string, Round> flagged;  // By feed: how many rounds are flags for want of samples.
+  Round begins = 0;                      // Of the control feed. A guest's may be still to come.
 };
 
 // These push as far as there is room, and no further than `end`.

@@ -331,7 +331,7 @@ std::vector<Plugin> load_plugins(const Section& file, const PluginLoader& load_p
 Graph parse_graph(std::string_view text, const std::string& path, const Catalog& catalog,
                   const PluginLoader& load_plugin) {
   const Section file = Section::parse(text, path);
-  file.allow_only({"name", "rate", "plugins", "defaults", "node", "link", "output", "guest"});
+  file.allow_only({"name", "rate", "plugins", "defaults", "node", "link", "output", "guest", "inherited"});
   std::vector<Plugin> plugins = load_plugins(file, load_plugin);
   Graph graph = GraphReader(catalog).read(file);
   graph.plugins = std::move(plugins);

@@ -1,5 +1,7 @@
 #include "graph/guest_span.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tidelock {
@@ -26,9 +28,47 @@ void read_begins(const Section& file, Graph& graph) {
 
 std::string table_for(Round from) { return from == 0 ? "" : "\n[guest]\nfrom = " + std::to_string(from) + "\n"; }
 
+constexpr std::string_view kInherited = "\n[[inherited]]\n";
+
+std::vector<InheritedList> lists_in(const Section& file) {
+  std::vector<InheritedList> lists;
+  for (const Section& table : file.tables("inherited")) {
+    table.allow_only({"node", "parameter", "values"});
+    lists.push_back({table.text("node"), table.text("parameter"),
+                     std::get<std::vector<std::int64_t>>(table.value({"values", Kind::integers}))});
+  }
+  return lists;
+}
+
+void set_list(Graph& graph, const InheritedList& list) {
+  const auto node = std::ranges::find(graph.nodes, list.node, &NodeSpec::name);
+  if (node == graph.nodes.end() || !node->params.contains(list.parameter) ||
+      !std::holds_alternative<std::vector<std::int64_t>>(node->params.at(list.parameter))) {
+    throw BadInput(
+        fmt::format("node '{}' has no list '{}' to inherit; leave out [[inherited]]", list.node, list.parameter));
+  }
+  node->params[list.parameter] = list.values;
+}
+
 }  // namespace
 
+std::vector<InheritedList> inherited_lists(const Graph& graph) {
+  if (graph.text.find(kInherited) == std::string::npos) return {};
+  return lists_in(file_of(graph));
+}
+
+void set_inherited_lists(Graph& graph, const std::vector<InheritedList>& lists) {
+  for (const InheritedList& old : inherited_lists(graph)) set_list(graph, {old.node, old.parameter, {}});
+  graph.text.resize(std::min(graph.text.size(), graph.text.find(kInherited)));
+  for (const InheritedList& list : lists) {
+    graph.text += fmt::format("{}node = \"{}\"\nparameter = \"{}\"\nvalues = [{}]\n", kInherited, list.node,
+                              list.parameter, fmt::join(list.values, ", "));
+    set_list(graph, list);
+  }
+}
+
 void read_guest_span(const Section& file, Graph& graph) {
+  for (const InheritedList& list : lists_in(file)) set_list(graph, list);
   if (file.has("guest")) read_begins(file, graph);
 }
 

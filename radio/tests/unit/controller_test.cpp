@@ -17,7 +17,7 @@ using testing::HasSubstr;
 
 class ControllerTest : public testing::Test {
  protected:
-  ControllerTest() { settle(); }
+  explicit ControllerTest(Timekeeping timekeeping = {}) : timekeeping_(timekeeping) { settle(); }
 
   void settle() {
     for (int turn = 0; turn < 8; ++turn) {
@@ -43,6 +43,7 @@ class ControllerTest : public testing::Test {
     return frame;
   }
 
+  Timekeeping timekeeping_;
   // A round lasts a millisecond.
   Correlator correlator_ = {.observation = {.latitude_deg = -30,
                                             .frequency_hz = 1e7,
@@ -57,7 +58,9 @@ class ControllerTest : public testing::Test {
                             .integration_rounds = 400};
   FakeFeeds feeds_{correlator_};
   std::vector<std::string> said_;
-  Controller controller_{correlator_, feeds_.opener(), [&](const std::string& line) { said_.push_back(line); }};
+  std::vector<std::string> refused_;
+  Controller controller_{correlator_, feeds_.opener(), [&](const std::string& line) { said_.push_back(line); },
+                         [&](const std::string& line) { refused_.push_back(line); }, timekeeping_};
 };
 
 TEST_F(ControllerTest, AnAntennaThatFallsSilentIsNeverFlaggedWithoutAnOrder) {
@@ -221,6 +224,9 @@ TEST_F(ControllerNowTest, IsNotWhereTheOtherOfTwoHasBeenFedTo) {
 
 class ControllerLiveTest : public ControllerTest {
  protected:
+  explicit ControllerLiveTest(Timekeeping timekeeping = {.was_submitted_in_time = true})
+      : ControllerTest(timekeeping) {}
+
   // The antennas log so many rounds in each tenth of a second, where 100 keeps up.
   void pass(Duration time, Round rounds) {
     for (const Time end = now_ + time; now_ < end;) {
@@ -255,9 +261,49 @@ TEST_F(ControllerLiveTest, NowGoesByTheLogsIfTheClockIsWrongOrTheyAreARecordings
   pass(2s, 100);
   give("cancel now", 60s);
   pass(1s, 100), pass(2s, 0);
-  give("cancel now", 3600s);
+  give("cancel now", 30 * 24h);
   pass(2s, 0);
   EXPECT_THAT(said_, ElementsAre(HasSubstr("round 2100"), HasSubstr("round 3000")));
+}
+
+struct NowCase {
+  Timekeeping timekeeping;
+  Round pace = 0;  // Of the logs, after they have got to round 2000.
+  Duration clock{};
+  const char* outcome = "";
+};
+
+class ControllerLateTest : public ControllerLiveTest, public testing::WithParamInterface<NowCase> {
+ protected:
+  ControllerLateTest() : ControllerLiveTest(GetParam().timekeeping) {}
+};
+
+TEST_P(ControllerLateTest, NowIsRefusedUnlessItCanMeanOnlyOneThing) {
+  pass(2s, 100), pass(2s, GetParam().pace);
+  give("cancel now", GetParam().clock);
+  pass(20s, GetParam().pace);
+  said_.insert(said_.end(), refused_.begin(), refused_.end());
+  EXPECT_THAT(said_, ElementsAre(HasSubstr(GetParam().outcome)));
+  EXPECT_EQ(log("control").acked == 0, !refused_.empty());
+  EXPECT_TRUE(controller_.idle());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Cases, ControllerLateTest,
+    testing::Values(NowCase{{}, 0, 70s, "`now` is not known"}, NowCase{{}, 300, 70s, "`now` is not known"},
+                    NowCase{{.was_submitted_in_time = true}, 0, 3600s, "`now` is not known"},
+                    NowCase{{.was_submitted_in_time = true, .has_receivers = true}, 100, 30s, "`now` is not known"},
+                    NowCase{{.now = Now::clock}, 0, 70s, "cancelled from round 70000"},
+                    NowCase{{.now = Now::logs}, 0, 70s, "cancelled from round 2000"}));
+
+TEST_F(ControllerLiveTest, NowIsRefusedIfOtherOrdersHaveTakenItsRound) {
+  pass(2s, 100);
+  fill("control", 9000);
+  pass(1s, 0);
+  give("scan now x 0 0", 3s);
+  pass(1s, 0);
+  EXPECT_THAT(said_, ElementsAre());
+  EXPECT_THAT(refused_, ElementsAre(HasSubstr("filled the control feed up to round 9000")));
 }
 
 TEST_F(ControllerLiveTest, NowGoesByAClockThatTheLogsOnceKeptToHoweverLongTheyStand) {
@@ -288,11 +334,18 @@ TEST_F(ControllerLiveTest, AScanOvertakesAFileOfGains) {
 }
 
 TEST_F(ControllerLiveTest, AFileOfGainsKeepsItsRoundThoughTheOperatorIsHeldUp) {
-  give("gains file from=5500");
+  give("gains file from=15500");
   pass(2s, 100);
   fill("control", 4000, 0);  // The attendant goes on meanwhile.
-  pass(6s, 100);
-  EXPECT_THAT(said_, ElementsAre("file holds from round 5500"));
+  pass(8s, 100);
+  EXPECT_THAT(said_, ElementsAre("file holds from round 15500"));
+}
+
+TEST_F(ControllerLiveTest, AFileOfGainsThatCouldMissItsRoundIsRefused) {
+  give("gains file from=5500");
+  pass(8s, 100);
+  EXPECT_THAT(refused_, ElementsAre(HasSubstr("give from=25000 or later")));
+  EXPECT_EQ(log("control").acked, 0);
 }
 
 TEST_F(ControllerLiveTest, AScanOvertakesGainsForMuchLater) {
@@ -303,10 +356,12 @@ TEST_F(ControllerLiveTest, AScanOvertakesGainsForMuchLater) {
   EXPECT_THAT(said_, ElementsAre(HasSubstr("the scan is x from round 2800"), "file holds from round 90000"));
 }
 
-TEST_F(ControllerLiveTest, AFileOfGainsDoesNotWaitForAntennasThatStand) {
+TEST_F(ControllerLiveTest, ALongFileOfGainsIsRefusedWhileTheAntennasStand) {
   give("gains file");
+  give("scan now x 0 0");
   pass(2s, 0);
-  EXPECT_THAT(said_, ElementsAre("file holds from round 4999"));
+  EXPECT_THAT(refused_, ElementsAre(HasSubstr("the antennas stand")));
+  EXPECT_THAT(said_, ElementsAre(HasSubstr("the scan is x from round 0")));
 }
 
 TEST_F(ControllerTest, MistakesAreRefused) {

@@ -15,6 +15,7 @@
 #include "linux/cluster/saved_observation.hpp"
 #include "linux/disk/stored_plans.hpp"
 #include "linux/graph/known_code.hpp"
+#include "linux/graph/needed_libraries.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/os/cores.hpp"
 
@@ -30,6 +31,7 @@ struct Options {
   std::string folder;
   SpanOptions span;
   std::vector<std::string> to;
+  std::vector<std::string> libraries_left_out;
   std::string signing_key;
   unsigned checkpoints = 3;
   bool quick = false;
@@ -51,6 +53,8 @@ void sort_out_to(Options& options) {
     target = value;
   }
   if (options.folder.empty()) throw BadInput("the archive needs a folder: tidelock export FOLDER [--from R] [--to R]");
+  if (options.folder.find("://") != std::string::npos)
+    throw BadInput(options.folder + " is a URL, and an archive is a folder; export to one, and copy that there");
 }
 
 class Export {
@@ -76,6 +80,7 @@ class Export {
     if (observation_->graph().outputs.empty())  // It is fetched while the cluster is surely there.
       throw BadInput(
           "a recording computes nothing; export one of its guests, whose archive has the feeds that it follows");
+    check_libraries();
   }
 
   int run() {
@@ -89,6 +94,7 @@ class Export {
     }
     check_history(observation_->plan());
     if (span == Span{}) left_out_ = what_is_left_out();
+    left_out_ += feeds_left_out();
     pieces_ = plan().pieces();
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
@@ -273,6 +279,33 @@ class Export {
     if (!strays.empty()) throw BadInput("those files are no part of this export; take them out, and run it again");
   }
 
+  // No archive can hold them, and without them it can never be audited.
+  void check_libraries() const {
+    for (const Plugin& plugin : observation_->graph().plugins) {
+      for (const std::string& library : needed_libraries(plugin.code.view())) {
+        if (std::ranges::count(options_.libraries_left_out, library) > 0) continue;
+        throw BadInput(
+            fmt::format("plugin {0} needs {1}, so the archive cannot be audited where that is missing; keep a copy of "
+                        "it beside the archive, and give --without-library {1}",
+                        plugin.name, library));
+      }
+    }
+  }
+
+  std::string feeds_left_out() const {
+    const std::optional<Guest> guest = observation_->plan().options.guest;
+    if (!guest) return {};
+    std::vector<std::string> names;
+    for (const LogLayout& log : present_plan(guest->host_name, guest->host).logs) {
+      if (log.is_feed && !guest->follows(log.name) &&
+          observation_->graph().feeds.end() == std::ranges::find(observation_->graph().feeds, log.name, &LogSpec::name))
+        names.push_back(log.name);
+    }
+    if (names.empty()) return {};
+    return fmt::format("not in it: these feeds of run {}, which only a guest that follows them can export: {}\n",
+                       guest->host_name, fmt::join(names, ", "));
+  }
+
   // Whoever asks for a whole run may be about to delete it.
   std::string what_is_left_out() const {
     const Plan& run = observation_->plan();
@@ -374,6 +407,10 @@ Action define(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(0, 10'000))
       ->excludes(quick);
+  app.add_option("--without-library", options->libraries_left_out,
+                 "A shared library of a plugin, which you keep yourself")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   const std::string large = "For a large export, which the machines write";
   app.add_option("--workers", options->workers, "How many processes write on each machine")
       ->capture_default_str()

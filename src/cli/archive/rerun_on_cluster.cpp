@@ -8,6 +8,7 @@
 #include "cli/common/any_cluster.hpp"
 #include "cli/common/guest_flags.hpp"
 #include "cli/common/handover.hpp"
+#include "cli/common/succession.hpp"
 #include "cli/common/watch_run.hpp"
 #include "client/audit_verdict.hpp"
 #include "client/rerun_planner.hpp"
@@ -236,21 +237,9 @@ class Rerunner {
 
   Graph graph_from(Round cut) {
     Graph graph = graph_;
-    const auto state_of = [&](NodeId node) { return source_state(node, cut); };
+    const auto state_of = [&](NodeId node) { return state_at(session_, original_.graph, original_.status, node, cut); };
     for (const Handover* handover : handovers_) handover->hand_over(original_.graph, cut, state_of, graph);
     return graph;
-  }
-
-  std::optional<Buffer> source_state(NodeId node, Round cut) {
-    if (cut == original_.status.kept.blank) return std::nullopt;
-    const Graph& source = original_.graph;
-    const std::vector<Snapshot> snapshots = served_observation(session_)->snapshots(cut, {node});
-    if (snapshots.empty()) throw BadInput(fmt::format("no disk has the checkpoint at round {} any more", cut));
-    const CutShape shape = cut_shape(source);
-    std::size_t held_bytes = 0;
-    for (const LinkId link : source.nodes[node].links)
-      held_bytes += std::size_t{shape.frames_held(source.links[link])} * source.links[link].frame_bytes;
-    return snapshots[0].bytes.slice(held_bytes);
   }
 
   ClientSession& session_;

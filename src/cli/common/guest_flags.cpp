@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/common/succession.hpp"
 #include "client/guest_planner.hpp"
 #include "client/present_round.hpp"
 #include "graph/guest_span.hpp"
@@ -83,17 +84,6 @@ std::optional<Guest> guest_named(ClientSession& session, const std::string& name
   return session.ask({.run = named->run, .links_of = kNoLinks}).options.guest;
 }
 
-// See graph/guest_span.hpp.
-Round span_in_its_graph(ClusterLocation location, const std::string& name, const Guest& guest) {
-  if (guest.from == 0 || guest.begins() != 0) return 0;
-  location.run = {name};
-  ClientSession session(location.resolve());
-  session.run_status();
-  if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
-    throw Failure("cannot fetch the plan of run " + name);
-  return guest_span_of(session.graph());
-}
-
 // A name may have been mistyped, and the run would then wait in silence.
 void name_unfed_inputs(const Graph& graph, const RunOptions& options) {
   std::vector<std::string> names;
@@ -119,11 +109,15 @@ void GuestFlags::add_to(CLI::App& app) {
   app.add_option("--to", span.to, "End before this round, or with what was sampled before this time")
       ->type_name("R|UTC|now")
       ->excludes("--rounds");
+  app.add_option("--after", after, "Go on with the field, gains and flags that were ordered for that run, or with none")
+      ->type_name("RUN|none")
+      ->needs(feeds_of);
 }
 
 void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std::string& name,
                          RunOptions& options) const {
-  set_guest_span(graph, 0);  // It may have been copied from another guest.
+  set_inherited_lists(graph, {});  // It may have been copied from another guest.
+  set_guest_span(graph, 0);
   if (host.empty()) {
     if (span.to == kNow) throw BadInput("--to now needs --feeds-of");
     if (is_time(span.to) && !start_time_of(graph))
@@ -155,7 +149,9 @@ void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std
       sampled_from = given.first;
     }
   }
-  if (before && before->from == guest.from) sampled_from = span_in_its_graph(cluster, name, *before);
+  const Graph resumed = before ? graph_of_run(cluster, name) : Graph{};
+  if (before && before->from == guest.from && guest.from != 0 && before->begins() == 0)
+    sampled_from = guest_span_of(resumed);
   if (sampled_from > 0) {
     set_guest_span(graph, sampled_from);
     guest.stage_lead = std::max(guest.stage_lead, guest.from);
@@ -166,6 +162,7 @@ void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std
     throw BadInput(fmt::format("it would begin at round {}, and end at {}; rounds are counted as in run {}", guest.from,
                                options.rounds, host));
   }
+  set_inherited_lists(graph, before ? inherited_lists(resumed) : inherit(cluster, after, graph, options));
   options.clock.rate = status.options.clock.rate;
   std::erase_if(options.sources, [&](const auto& source) { return guest.follows(graph.log(source.first).name); });
   name_unfed_inputs(graph, options);

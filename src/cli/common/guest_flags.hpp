@@ -32,6 +32,7 @@ struct Instrument {
 struct GuestFlags {
   std::string host;
   SpanOptions span;
+  std::string after;
 
   void add_to(CLI::App& app);  // After the run's options.
   // Completes the graph and the options of the run of that name. Throws BadInput.

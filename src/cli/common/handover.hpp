@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "graph/graph.hpp"
+#include "graph/guest_span.hpp"
 
 namespace tidelock::cli {
 
@@ -14,9 +14,16 @@ struct Handover {
   using StateOf = std::function<std::optional<Buffer>(NodeId)>;
   using IsNeeded = bool (*)(const Graph& graph);
   using HandOver = void (*)(const Graph& source, Round cut, const StateOf& state_of, Graph& graph);  // Throws BadInput.
+  // Gives each frame of that feed from the cut on, as far as it is logged.
+  using ReadFeed = std::function<void(const std::string& feed, const std::function<void(Round, ByteView)>& take)>;
+  // All the orders that a run has had, in a form of the family's own. Empty if there were none.
+  using OrdersOf = std::vector<std::int64_t> (*)(const Graph& source, Round cut, const StateOf&, const ReadFeed&);
+  // What those come to for the next guest, whose stages begin in that round. Throws BadInput.
+  using Inherit = std::vector<InheritedList> (*)(const Graph& source, const std::vector<std::int64_t>& orders,
+                                                 Round begins, const Graph& graph);
 
-  Handover(IsNeeded needed, HandOver hand, std::vector<std::string> into)
-      : is_needed(needed), hand_over(hand), parameters(std::move(into)) {
+  Handover(IsNeeded needed, HandOver hand, OrdersOf orders, Inherit heir, std::vector<std::string> into)
+      : is_needed(needed), hand_over(hand), orders_of(orders), inherit(heir), parameters(std::move(into)) {
     all().push_back(this);
   }
   static std::vector<const Handover*>& all() {
@@ -26,6 +33,8 @@ struct Handover {
 
   IsNeeded is_needed;
   HandOver hand_over;
+  OrdersOf orders_of;
+  Inherit inherit;
   // Of built-in stages: the lists of integers that it fills in. The graph's text lacks those.
   std::vector<std::string> parameters;
 };

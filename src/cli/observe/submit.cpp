@@ -40,6 +40,7 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::stri
   if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
     throw Failure("cannot fetch the plan of run " + options.like);
   Graph graph = session.graph();
+  set_inherited_lists(graph, {});
   for (const Handover* handover : Handover::all()) {
     for (const std::string& parameter : handover->parameters) {
       if (old.rerun) read_list_again(graph, parameter);  // That was the state of the run that it repeats.

@@ -12,11 +12,11 @@ from support.lab import *
 ROUNDS = 14000
 with Lab() as c:
     first_slice = design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--control"); c.run("--rate", "max")
-    (c.root / "gains").write_text("".join(f"ant1 {line % 8} 1.0 {line % 90}\n" for line in range(8192)))
-    done = c("operate", input=f"gains {c.root}/gains from=12000\ncorrect ant1 from=13000 gain=0\n".encode())
+    (c.root / "orders").write_text("".join(f"correct ant1 from=12000 channels={line % 8} gain=1 phase={line % 90}\n" for line in range(8192)))
+    done = c("operate", "--orders", c.root / "orders", input=b"correct ant1 from=13000 gain=0\n")
     for name in ("ant0", "ant1"): ok(c("feed", name, input=ok(tl("sky", c.graph, name, "--until", ROUNDS))), "feed")
     need(until(lambda: c.saved() >= ROUNDS), "not saved")
     weight = list(integrations(ok(c("read", "visibilities", "--from", 13500), "read"), first_slice, 128, 8, 2).values())[-1][1][4, 1, 1][1]
     confirmed = b"ant1 is corrected from round 13000\n" in done.stdout
-    print(f"operate exited {done.returncode} and said {done.stdout + done.stderr!r}; after round 13500 ant1 has a weight of {weight}")
-    sys.exit(int(confirmed and weight > 0))
+    print(f"operate exited {done.returncode} and said {(done.stdout + done.stderr)[-200:]!r}; after round 13500 ant1 has a weight of {weight}")
+    sys.exit(int(not confirmed or weight > 0))

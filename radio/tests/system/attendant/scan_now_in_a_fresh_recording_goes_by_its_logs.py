@@ -24,7 +24,7 @@ with Lab() as c:
                               "--control")))
     c.run("--rate", "max")
     feed(0)
-    print(ok(c("operate", input=b"scan now new 210 -80\n"), "operate").decode().strip())
+    print(ok(c("operate", "--now", "logs", input=b"scan now new 210 -80\n"), "operate").decode().strip())
     feed(EACH)
     need(until(lambda: c.saved() >= 2 * EACH, 60), "the run did not go on")
     found = integrations(ok(c("read", "visibilities")), FIRST_SLICE, LENGTH, 8, 3)

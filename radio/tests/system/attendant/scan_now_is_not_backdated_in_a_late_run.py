@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A run is submitted 70 s after its start, and its antennas catch up with the clock. Then their logs stand for 4 s,
-as in an outage. `scan now` should not begin before it is given. With --control the run is submitted 5 s late."""
+as in an outage. `scan now` is refused, or with --now clock does not begin before it is given.
+With --control the run is submitted 5 s late."""
 # Bug: 1922
-# Open: always
 import re
 import sys
 import time
@@ -22,7 +22,10 @@ with Lab() as c:
         ok(c("feed", name, input=samples), "feed")
     time.sleep(4)
     given = time.time() - START
-    answer = ok(c("operate", input=b"scan now new 210 -80\n"), "operate").decode()
+    done = c("operate", input=b"scan now new 210 -80\n")
+    if done.returncode == 2 and not done.stdout and b"--now clock" in done.stderr:
+        done = c("operate", "--now", "clock", input=b"scan now new 210 -80\n")
+    answer = ok(done, "operate").decode()
     early = given - int(re.search(r"from round (\d+)", answer)[1]) / RATE
     print(f"{answer.strip()}: {early:.1f} s before it was given")
     sys.exit(int(early > 0.1))

@@ -1,0 +1,135 @@
+#include "cli/common/succession.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/common/handover.hpp"
+#include "linux/cluster/cluster_reader.hpp"
+#include "linux/cluster/saved_observation.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+bool follows(const RunOptions& next, const RunOptions& last, bool last_has_ended) {
+  return next.guest && last.guest && next.guest->host == last.guest->host && next.guest->from > last.guest->from &&
+         (last_has_ended || next.rounds > last.rounds);
+}
+
+std::vector<Status> statuses_of(ClientSession& session, bool only_under_way, Duration timeout) {
+  std::vector<Status> statuses;
+  for (const RunSummary& run : session.ask({Verb::list}, timeout).runs) {
+    if (only_under_way && !is_under_way(run.state)) continue;
+    try {
+      statuses.push_back(session.ask({.run = run.run, .links_of = kNoLinks}, timeout));
+    } catch (const BadInput&) {  // It has just been deleted.
+    }
+  }
+  return statuses;
+}
+
+// A run whose orders are read: from its latest record, and then from the feed that carries them.
+class Predecessor {
+ public:
+  Predecessor(ClusterLocation cluster, const std::string& name)
+      : location_(with_run(std::move(cluster), name)), session_(location_.resolve()), status_(session_.run_status()) {
+    if (!session_.run_until([&] { return session_.view().plan().run != 0; }, ClientSession::kPatience))
+      throw Failure("cannot fetch the plan of run " + name);
+    graph_ = session_.graph();
+  }
+
+  const Graph& graph() const { return graph_; }
+  RunId feeds_run() const { return status_.options.guest ? status_.options.guest->host : status_.run; }
+
+  std::vector<std::int64_t> orders(const Handover& handover) {
+    if (!handover.is_needed(graph_)) return {};
+    const Round cut = status_.kept.before(kForever - 1).value_or(status_.options.late_start().cut);
+    const auto state_of = [&](NodeId node) { return state_at(session_, graph_, status_, node, cut); };
+    const auto read_feed = [&](const std::string& feed, const std::function<void(Round, ByteView)>& take) {
+      const Round end = status_.logs.at(session_.view().plan().find_log(feed, true)).committed;
+      if (end <= cut) return;
+      ClusterReader reader(location_, feed, true, {cut, end}, false);
+      while (const std::optional<Frames> frames = reader.next()) {
+        for (Round round = frames->first; round < frames->end(); ++round) take(round, frames->at(round));
+      }
+    };
+    return handover.orders_of(graph_, cut, state_of, read_feed);
+  }
+
+ private:
+  static ClusterLocation with_run(ClusterLocation cluster, const std::string& name) {
+    cluster.run = {name};
+    return cluster;
+  }
+
+  ClusterLocation location_;
+  ClientSession session_;
+  Status status_;
+  Graph graph_;
+};
+
+// Only the last to begin counts: it has either inherited the orders of those before it, or was told not to.
+void refuse_to_forget(const ClusterLocation& cluster, const RunOptions& options) {
+  ClientSession session(cluster.resolve());
+  std::vector<Status> earlier = statuses_of(session, false, ClientSession::kPatience);
+  std::erase_if(earlier, [&](const Status& run) { return !follows(options, run.options, !is_under_way(run.state)); });
+  Round latest = 0;
+  for (const Status& run : earlier) latest = std::max(latest, run.options.guest->from);
+  for (const Status& run : earlier) {
+    if (run.options.guest->from < latest) continue;
+    Predecessor predecessor(cluster, run.name);
+    for (const Handover* handover : Handover::all()) {
+      if (predecessor.orders(*handover).empty()) continue;
+      throw BadInput(
+          fmt::format("it follows run {0}, which has had orders; give --after {0} to go on with that field and those "
+                      "gains and flags, or --after none",
+                      run.name));
+    }
+  }
+}
+
+}  // namespace
+
+Graph graph_of_run(ClusterLocation cluster, const std::string& name) {
+  return Predecessor(std::move(cluster), name).graph();
+}
+
+std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const Status& status, NodeId node,
+                               Round cut) {
+  if (cut == status.kept.blank) return std::nullopt;
+  const std::vector<Snapshot> snapshots = served_observation(session)->snapshots(cut, {node});
+  if (snapshots.empty()) throw BadInput(fmt::format("no disk has the checkpoint at round {} any more", cut));
+  const CutShape shape = cut_shape(graph);
+  std::size_t held_bytes = 0;
+  for (const LinkId link : graph.nodes[node].links)
+    held_bytes += std::size_t{shape.frames_held(graph.links[link])} * graph.links[link].frame_bytes;
+  return snapshots[0].bytes.slice(held_bytes);
+}
+
+std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::string& after, const Graph& graph,
+                                   const RunOptions& options) {
+  const auto takes_orders = [&](const Handover* handover) { return handover->is_needed(graph); };
+  if (after.empty() && std::ranges::any_of(Handover::all(), takes_orders)) refuse_to_forget(cluster, options);
+  if (after.empty() || after == "none") return {};
+  Predecessor predecessor(cluster, after);
+  if (predecessor.feeds_run() != options.guest->host)
+    throw BadInput(fmt::format("run {} does not follow the feeds of run {}", after, options.guest->host_name));
+  std::vector<InheritedList> lists;
+  for (const Handover* handover : Handover::all()) {
+    const std::vector<std::int64_t> orders = predecessor.orders(*handover);
+    if (orders.empty()) continue;
+    std::ranges::move(handover->inherit(predecessor.graph(), orders, options.guest->begins(), graph),
+                      std::back_inserter(lists));
+  }
+  return lists;
+}
+
+std::string successor_of(ClientSession& session, const Plan& plan, Duration timeout) {
+  if (!plan.options.guest || plan.options.rounds == kForever) return {};
+  const RunOptions own = plan.options;  // The plan may change while the cluster is asked.
+  for (const Status& run : statuses_of(session, true, timeout)) {
+    const auto is_own_feed = [&](const LogStatus& log) { return log.is_feed && !run.options.guest->follows(log.name); };
+    if (follows(run.options, own, false) && std::ranges::any_of(run.logs, is_own_feed)) return run.name;
+  }
+  return {};
+}
+
+}  // namespace tidelock::cli
