@@ -103,7 +103,8 @@ void HeldLog::release(CopyId id) {
   const Segment* segment = layout().find_segment(id.first);
   Replica* copy = replica(id);
   if (segment == nullptr || copy == nullptr || !copy->idle()) return;
-  TL_ASSERT(segment->holders.size() >= 2 && id.first < layout().tail.epoch);
+  // No coordinator writes such a layout. It came over the wire, so it is no reason to delete a copy, or to stop.
+  if (segment->holders.size() < 2 || id.first >= layout().tail.epoch) return;
   if (std::ranges::count(duties(id.first), id, &Duty::id) > 0) return;
   copy->trim(kForever);
   replicas_.erase(id);

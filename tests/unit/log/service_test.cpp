@@ -126,6 +126,28 @@ TEST_F(LogServices, ATailIsCopiedThoughItsEpochIsAlsoListedAsAbandoned) {
   EXPECT_EQ(services[2]->holdings().at(0).copy_of(log.tail.epoch, kWhole)->end(), kBatch);
 }
 
+// Bug: 2590
+TEST_F(LogServices, ACopyIsReleasedOnlyUnderALayoutThatACoordinatorCouldHaveWritten) {
+  ASSERT_TRUE(feed());
+  fail_over_to(1, 2);
+  LogLayout& log = latest.logs[0];
+  const auto outlasts_release = [&] {
+    tell({0});
+    world.run_for(1s);
+    services[0]->release(0, {0, kWhole});
+    world.run_for(1s);
+    return !services[0]->files().empty();
+  };
+
+  log.sealed[0].holders = {{1}};
+  EXPECT_TRUE(outlasts_release()) << "the segment has only one other holder";
+  log.sealed[0].holders = {{1}, {2}};
+  log.tail.epoch = 0;
+  EXPECT_TRUE(outlasts_release()) << "the segment's epoch is also the tail's";
+  log.tail.epoch = 1;
+  EXPECT_FALSE(outlasts_release());
+}
+
 // Two segments, each of several batches.
 struct LongLog : LogServices {
   static constexpr Round kPush = 50'000;
