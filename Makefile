@@ -4,8 +4,10 @@
 # make python     the Python package, in build/python
 # make quick      the unit tests, some seeds of the simulator, and observations through failures
 # make test       all tests; TESTS=regex picks some
+# make check      all tests, lint, the sanitizers and the fuzzers, side by side, as CI does
+#                 STAGES="run-asan lint-c++" picks some of its stages, and STAGES=failed what failed last time
 # make format     rewrites the sources; `make lint` checks format, layers, clang-tidy, flake8 and mypy
-# make asan tsan  the unit tests under sanitizers
+# make asan tsan  the unit tests under sanitizers, and under ASan a receiver, agents and a reader too
 # make fuzz       each target in tests/fuzz for FUZZ_SECONDS
 # make install    the program, the stage header, its CMake package and the Python package, under PREFIX
 # make deb        a Debian package, in build/
@@ -13,6 +15,7 @@ JOBS ?= $(shell tools/jobs)
 PREFIX ?= /usr/local
 RADIO ?= ON
 TESTS ?= .
+STAGES ?=
 FUZZ_SECONDS ?= 20
 
 SOURCES = $(wildcard $(shell git ls-files --cached --others --exclude-standard '*.cpp' '*.hpp'))
@@ -42,26 +45,61 @@ quick: test-programs
 test: python test-programs
 	$(CTEST) --test-dir build
 
-asan tsan: %: test-packages build-%/build.ninja
-	cmake --build build-$@ -j $(JOBS) --target tidelock_tests
-	$(CTEST) --test-dir build-$@ --label-exclude script $(SKIP)
+check: python-packages test-packages lint-packages build/build.ninja
+	cmake build >/dev/null
+	@tools/check.py $(JOBS) $(STAGES)
 
-# These run on one thread, so the minutes that they take under TSan could find nothing.
-tsan: SKIP = --exclude-regex '^(Clocks|SealHistories|Stragglers|ManyRuns|DeepLinks|Confined)[./]'
-
-fuzz: lint-packages build-fuzz/build.ninja
-	cmake -DFUZZ_SECONDS=$(FUZZ_SECONDS) build-fuzz >/dev/null
-	cmake --build build-fuzz -j $(JOBS) --target fuzzers
-	$(CTEST) --test-dir build-fuzz --timeout 0 --label-regex fuzz
+asan: test-packages build-asan run-asan build-live run-live
+tsan: test-packages build-tsan run-tsan
+fuzz: lint-packages build-fuzz run-fuzz
 
 format: lint-packages
 	@clang-format -i $(SOURCES)
 
-lint: lint-packages test-packages build/build.ninja
+lint: lint-packages test-packages build/build.ninja lint-text
+	cmake build >/dev/null
+	tools/lint c++ $(JOBS)
+
+# The stages of `make check`. tools/check.py puts them in order.
+NINJA = ninja -k 0 -j $(JOBS)
+STAGE_CTEST = mkdir -p build/check && $(CTEST) --output-junit '$(CURDIR)/build/check/$@.xml'
+
+build-program:
+	$(NINJA) -C build all python
+build-unit:
+	$(NINJA) -C build tidelock_tests
+build-asan: build-asan/build.ninja
+	$(NINJA) -C $@ tidelock_tests
+build-live:
+	$(NINJA) -C build-asan tidelock
+build-tsan: build-tsan/build.ninja
+	$(NINJA) -C $@ tidelock_tests
+build-fuzz: build-fuzz/build.ninja
+	cmake -DFUZZ_SECONDS=$(FUZZ_SECONDS) $@ >/dev/null
+	$(NINJA) -C $@ fuzzers
+
+run-scripts:
+	$(STAGE_CTEST) --test-dir build --label-exclude unit --exclude-regex '^tidelock_tests_NOT_BUILT'
+run-unit:
+	$(STAGE_CTEST) --test-dir build/tests --label-regex unit
+run-asan run-tsan: run-%:
+	$(STAGE_CTEST) --test-dir build-$*/tests --label-regex unit
+run-fuzz:
+	$(STAGE_CTEST) --test-dir build-fuzz --timeout 0 --label-regex fuzz
+
+# A cluster outlives a process that a sanitizer ends, so the test may pass all the same. Any report fails the stage.
+# GCC's UBSan writes to no file beside ASan, so it aborts, and ASan reports that.
+REPORTS = $(CURDIR)/build-asan/reports
+run-live:
+	rm -rf '$(REPORTS)' && mkdir '$(REPORTS)'
+	export ASAN_OPTIONS='log_path=$(REPORTS)/asan:handle_abort=1' UBSAN_OPTIONS='log_path=$(REPORTS)/ubsan:abort_on_error=1'; \
+	  $(STAGE_CTEST) --test-dir build-asan --label-regex live; code=$$?; ! grep -r '' '$(REPORTS)' && exit $$code
+
+lint-text:
 	@clang-format --dry-run --Werror $(SOURCES)
 	tools/check_layers.py
 	tools/lint python
-	cmake build >/dev/null
+lint-c++:
 	tools/lint c++ $(JOBS)
 
 install: python
@@ -86,3 +124,5 @@ test-packages lint-packages deb-packages python-packages: %-packages:
 
 .NOTPARALLEL:
 .PHONY: all python python-packages demo test-programs quick test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages
+.PHONY: check build-program build-unit build-asan build-live build-tsan build-fuzz lint-text lint-c++
+.PHONY: run-scripts run-unit run-asan run-tsan run-fuzz run-live

@@ -152,7 +152,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Checking a campaign's bytes](testing/checking-a-campaign.md)
 - [An hour of faults](testing/an-hour-of-faults.md)
 - [What the fixes since 5a247431 cost](testing/cost-of-the-fixes.md)
-- [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md)
+- [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md), and [a shorter CI](testing/a-shorter-ci.md)
 - [Where the checks look away](testing/where-the-checks-look-away.md)
 
 ## Bugs
@@ -898,3 +898,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2511: A guest's archive does not name the feeds that it leaves out](bugs/2511-archive-lacks-the-hosts-other-feeds.md)
 - [2512: The next correlator forgets the field, gains and flags](bugs/2512-next-correlator-forgets-orders.md)
 - [2519: An archive needs a library that nothing names](bugs/2519-archive-needs-an-unnamed-library.md)
+- [2590: An order to release a copy, under a forged plan, stopped the agent](bugs/2590-release-under-a-forged-plan.md)

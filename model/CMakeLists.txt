@@ -13,7 +13,7 @@ check_model(PromisesHoldForTwoOfThree holds ${mirror})
 check_model(PromisesHoldForFiveShardsAndAStaleReport holds ${coded} -DROUNDS=1 -DSTALE=1)
 check_model(PromisesHoldForFiveShardsAndTwoRounds holds ${coded} -DSTALE=0 -DWITNESS_AT_ONCE)
 # It is among the longest tests, so it starts first.
-set_tests_properties(LogModel.PromisesHoldForFiveShardsAndTwoRounds PROPERTIES COST 60)
+set_tests_properties(LogModel.PromisesHoldForFiveShardsAndTwoRounds PROPERTIES COST 1600)
 
 # Each rule is needed, and each check can fail.
 check_model(AcknowledgingOneShardEarlyLosesARound never_lost ${pair} -DBUG_ACKNOWLEDGE_ONE_SHARD_EARLY)

@@ -7,10 +7,10 @@ target_link_libraries(tidelock_simulator PUBLIC tidelock_protocols)
 add_executable(tidelock_sim main.cpp)
 target_link_libraries(tidelock_sim PRIVATE tidelock_simulator)
 
-add_test(NAME simulator_keeps_the_promises_for_2000_seeds COMMAND tidelock_sim --seeds 2000 --jobs 2)
+add_test(NAME simulator_keeps_the_promises_for_2000_seeds COMMAND tidelock_sim --seeds 2000 --jobs 6)
 add_test(NAME simulator_keeps_them_whatever_operators_do COMMAND tidelock_sim --operators --seeds 500 --jobs 2)
-set_tests_properties(simulator_keeps_the_promises_for_2000_seeds simulator_keeps_them_whatever_operators_do
-                     PROPERTIES LABELS script PROCESSORS 2)
+set_tests_properties(simulator_keeps_the_promises_for_2000_seeds PROPERTIES LABELS script PROCESSORS 6 COST 6600)
+set_tests_properties(simulator_keeps_them_whatever_operators_do PROPERTIES LABELS script PROCESSORS 2)
 
 add_test(NAME simulator_keeps_them_through_changes_of_shift
          COMMAND tidelock_sim --operators --shifts --seed 1001 --seeds 500 --jobs 2)
@@ -29,3 +29,8 @@ add_test(NAME simulator_keeps_both_histories_of_a_host COMMAND tidelock_sim --sp
 set_tests_properties(simulator_keeps_both_histories_of_a_host PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_takes_no_sound_node_back COMMAND tidelock_sim --confined --seeds 100 --jobs 2)
 set_tests_properties(simulator_takes_no_sound_node_back PROPERTIES LABELS script PROCESSORS 2)
+
+# They are long, so they start before the scripts that take as many cores. tests/CMakeLists.txt gives those their cost.
+get_directory_property(tests TESTS)
+list(REMOVE_ITEM tests simulator_keeps_the_promises_for_2000_seeds)
+set_tests_properties(${tests} PROPERTIES COST 2600)

@@ -10,26 +10,58 @@ if(NOT TARGET GTest::gmock)
 endif()
 include(GoogleTest)
 
-file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS *_test.cpp)
-add_executable(tidelock_tests EXCLUDE_FROM_ALL ${unit_sources})
+add_executable(tidelock_tests EXCLUDE_FROM_ALL)
 target_link_libraries(tidelock_tests PRIVATE tidelock_linux tidelock_simulator GTest::gmock GTest::gtest_main)
 target_include_directories(tidelock_tests PRIVATE .)
-gtest_discover_tests(tidelock_tests DISCOVERY_MODE PRE_TEST)
+gtest_discover_tests(tidelock_tests DISCOVERY_TIMEOUT 300 PROPERTIES LABELS unit)
+
+# TSan can find nothing on one thread, so its build leaves out the tests that include nothing which starts another.
+function(add_unit_tests)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *_test.cpp)
+  foreach(source ${sources})
+    file(STRINGS ${source} threads REGEX "^#include (<thread>|<future>|<pthread.h>|\".*(linux|ms)/)")
+    if(threads OR source MATCHES "/unit/linux/" OR NOT TIDELOCK_SANITIZE STREQUAL thread)
+      target_sources(tidelock_tests PRIVATE ${source})
+    endif()
+  endforeach()
+endfunction()
+add_unit_tests()
 
 # Each script in system/ tests the whole program, and finds the build in $TIDELOCK_BUILD. run.py says how it is judged.
-# Most run a whole cluster, so CTest sets two of its jobs aside for each. One that keeps fewer or more cores busy says
-# so, in a line such as "# Cores: 1". See journal/testing/scheduling-the-tests.md.
+# CTest sets some of its jobs aside for each: as many as a line such as "# Cores: 4" says, or else as costs.txt says,
+# or else two for a unittest program and one for a reproduction. See journal/testing/a-shorter-ci.md.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS costs.txt)
+file(STRINGS costs.txt costs REGEX "^[0-9]")
+foreach(line ${costs})
+  string(REGEX MATCH "^([0-9]+) +([0-9]+) +(.*)" line "${line}")
+  set_property(GLOBAL PROPERTY "cores of ${CMAKE_MATCH_3}" ${CMAKE_MATCH_1})
+  set_property(GLOBAL PROPERTY "seconds of ${CMAKE_MATCH_3}" ${CMAKE_MATCH_2})
+endforeach()
+
 function(set_up_script_test name script)
+  get_property(cores GLOBAL PROPERTY "cores of ${name}")
+  get_property(seconds GLOBAL PROPERTY "seconds of ${name}")
   file(STRINGS ${script} stated REGEX "^# Cores: ")
-  set(cores 2)
   if(stated MATCHES "^# Cores: ([1-9][0-9]*)$")
     set(cores ${CMAKE_MATCH_1})
   elseif(stated)
     message(FATAL_ERROR "${script} should have at most one line like \"# Cores: 2\", not: ${stated}")
+  elseif(NOT cores AND script MATCHES "_test.py$")
+    set(cores 2)
+  elseif(NOT cores)
+    set(cores 1)
   endif()
-  set_tests_properties(${name} PROPERTIES
-                       LABELS script PROCESSORS ${cores} SKIP_RETURN_CODE 77
-                       ENVIRONMENT "TIDELOCK_BUILD=${CMAKE_BINARY_DIR};XDG_CONFIG_HOME=${CMAKE_BINARY_DIR}/config")
+  if(NOT seconds)
+    set(seconds 60)
+  endif()
+  # The widest start first, since they would find no room among narrow ones, and then the longest.
+  math(EXPR cost "${cores} * 1000 + ${seconds}")
+  set_tests_properties(${name} PROPERTIES LABELS script PROCESSORS ${cores} COST ${cost} SKIP_RETURN_CODE 77 ENVIRONMENT
+                       "TIDELOCK_BUILD=${CMAKE_BINARY_DIR};TIDELOCK_TEST=${name};XDG_CONFIG_HOME=${CMAKE_BINARY_DIR}/config")
+  file(STRINGS ${script} sanitized REGEX "^# Also under ASan")
+  if(sanitized)
+    set_property(TEST ${name} APPEND PROPERTY LABELS live)
+  endif()
 endfunction()
 
 function(add_script_test name script)

@@ -10,11 +10,14 @@ exit 0. That of an open bug has one of these lines, and a row in the README's kn
     # Open: always       It is expected to fail, and so the test fails if the promise holds: the line must go.
     # Open: by timing    It does not show the bug every time, so either end is accepted.
 
-A line such as "# Cases: drain, MODE=stop" makes one more test of each case. "# Cores: 4" is as in any other script."""
+A line such as "# Cases: drain, MODE=stop" makes one more test of each case. "# Cores: 4" is as in any other script.
+One with the line "# Also under ASan" is run by `make asan` too.
+Under CTest, the CPU time and wall time of each test that passes are added to times.txt in the build, for tools/costs.py."""
 import os
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 HOLDS, BROKEN, SKIPPED = 0, 1, 77
@@ -33,7 +36,7 @@ def main(script, *cases):
     root = Path(__file__).resolve().parents[1]
     os.environ["PYTHONPATH"] = f"{root}/tests:{root}/radio/tests"
     if script.name.endswith("_test.py"):
-        os.execv(sys.executable, [sys.executable, script, *cases])
+        return subprocess.run([sys.executable, script, *cases]).returncode
     mark = how_open(script)
     environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"} | dict(case.split("=") for case in cases if "=" in case)
     environment.setdefault("TIDELOCK", str(Path(os.environ.get("TIDELOCK_BUILD", root / "build")) / "tidelock"))
@@ -61,5 +64,15 @@ def main(script, *cases):
     return SKIPPED
 
 
+def record_times(name, wall_s):
+    used = os.times()
+    with open(Path(os.environ["TIDELOCK_BUILD"]) / "times.txt", "a") as times:
+        times.write(f"{used.children_user + used.children_system:.2f} {wall_s:.2f} {name}\n")
+
+
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    name, began = os.environ.pop("TIDELOCK_TEST", None), time.monotonic()
+    code = main(*sys.argv[1:])
+    if name and code == 0:
+        record_times(name, time.monotonic() - began)
+    sys.exit(code)

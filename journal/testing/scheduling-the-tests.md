@@ -27,6 +27,8 @@ No test's limits, workload or seed changed.
 We did not try resource groups, which need a file that describes the machine, or pinning each test to its own cores, which would
 keep it from using idle ones at its peaks.
 
+The default of two cores has since been [replaced by measurement](a-shorter-ci.md).
+
 **What is given up.** The starvation was an accidental fault test, and both failures that it caused were the system's:
 [a failed sync went unheeded](../recovery/failed-syncs.md), and `run` unlocked its folder before it saved its last status, so that
 `status` straight after `stop` could find neither. Each now has a test that fails without any load.

@@ -1,4 +1,5 @@
 """From a digitiser's packets to the log, through the commands."""
+# Also under ASan
 import json
 import os
 import random
