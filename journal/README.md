@@ -109,6 +109,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The sky is recorded once, and guests follow it](observatory/shared-feeds.md)
 - [When a packet is lost, and who logs it](observatory/receiving-packets.md)
 - [A stream is declared, and a jump must last](observatory/declared-streams.md)
+- [Frame numbers prove a rate, and a stream keeps to its hosts](observatory/proven-streams.md)
 - [What a receiver cannot know](observatory/what-a-receiver-cannot-know.md)
 - [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)
 - [The cluster starts the receivers](observatory/sources.md)
@@ -797,7 +798,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1923: A file of gains puts the next scan off](bugs/1923-file-of-gains-puts-a-scan-off.md) **(open)**
 - [1924: A dump that is waiting overwrites another's finished files](bugs/1924-two-dumps-spoil-a-file.md)
 - [1925: One antenna's flags put a guest `--from now` off](bugs/1925-one-antenna-puts-a-guest-off.md)
-- [1926: A wrong sample rate passes for a whole night](bugs/1926-wrong-rate-passes-for-good.md) **(open)**
+- [1926: A wrong sample rate passes for a whole night](bugs/1926-wrong-rate-passes-for-good.md)
 - [1927: One bad frame number ends `feed --vdif`](bugs/1927-one-bad-frame-number-ends-a-recording.md)
 - [1928: A run that is stopped before its stage's crashes fail it cannot be audited](bugs/1928-stopped-run-with-a-crash-cannot-be-audited.md)
 - [1929: Python's `feed` still pads a short frame, and acknowledges it](bugs/1929-python-pads-nested-rows.md)
@@ -814,9 +815,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1945: The last release opens a new folder, and spoils its late guests](bugs/1945-last-release-spoils-a-new-folder.md)
 - [1946: An agent with --no-encrypt joins a cluster that encrypts](bugs/1946-agent-without-a-cipher-joins.md)
 - [1947: An ended guest is audited on other input while its host's fork is compared](bugs/1947-ended-guest-is-audited-during-a-comparison.md)
-- [1960: The first seconds of a new sample rate are logged at the old one](bugs/1960-first-seconds-of-a-new-rate-are-logged.md) **(open)**
+- [1960: The first seconds of a new sample rate are logged at the old one](bugs/1960-first-seconds-of-a-new-rate-are-logged.md)
 - [1961: A stream whose rate falls during the night is logged at the wrong times for good](bugs/1961-lower-rate-in-the-night-goes-unseen.md)
-- [1962: A packet that is overtaken by many across two files is flagged](bugs/1962-packet-far-overtaken-at-a-seam-is-flagged.md) **(open)**
+- [1962: A packet that is overtaken by many across two files is flagged](bugs/1962-packet-far-overtaken-at-a-seam-is-flagged.md)
 - [1963: A source with a wrong date stalls a run that was submitted after its start](bugs/1963-wrong-date-stalls-a-late-run.md)
 - [1965: A feed that waits loses the sky](bugs/1965-feed-that-waits-loses-the-sky.md)
 - [1966: A run that waits keeps its port from a new run](bugs/1966-waiting-run-keeps-the-port.md)
@@ -883,7 +884,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2240: Among other runs, an etcd from before a fork still brings its run back empty](bugs/2240-reopened-tombstone-forgets-its-forks.md)
 - [2241: A guest takes its host for deleted, though that is back](bugs/2241-guest-misses-a-host-that-is-back.md) **(open)**
 - [2242: A command's text fails on a full socket that does not block](bugs/2242-text-fails-on-a-non-blocking-socket.md) **(open)**
-- [2243: A slightly higher rate passes if the packets are out of order](bugs/2243-reordered-capture-of-a-higher-rate-passes.md) **(open)**
+- [2243: A slightly higher rate passes if the packets are out of order](bugs/2243-reordered-capture-of-a-higher-rate-passes.md)
 - [2244: A stage that calls `freopen` on `stderr` crashes](bugs/2244-freopen-on-stderr-crashes.md) **(open)**
 - [2260: A head that was deaf for most of a wait flags what its standby has](bugs/2260-second-outage-of-a-wait-is-flagged-at-once.md)
 - [2261: A guest fails for good if disks return just after a forced seal](bugs/2261-guests-old-version-meets-a-seal-anew.md)
@@ -899,3 +900,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2512: The next correlator forgets the field, gains and flags](bugs/2512-next-correlator-forgets-orders.md)
 - [2519: An archive needs a library that nothing names](bugs/2519-archive-needs-an-unnamed-library.md)
 - [2590: An order to release a copy, under a forged plan, stopped the agent](bugs/2590-release-under-a-forged-plan.md)
+- [2516: VDIF in two's complement was logged as offset binary](bugs/2516-twos-complement-passes.md)

@@ -11,7 +11,7 @@ While contradictions go on, live packets are left out, and a capture or a record
 
 To count every contradiction alike would refuse a capture for four wrong stamps in a row, and would drop the true packets after a false jump. So it takes 28 from one sender, and a stamp that was far ahead and not believed does not count.
 
-**What remains.** A live stream that leads its rival by more than those milliseconds is logged alone until 28 of the rival's packets have come.
+**The stream that leads** was still logged alone until 28 of its rival's packets had come. So a live receiver's first packets now wait for 0.5 s or 2,048 packets, and are dropped if two streams show meanwhile: `Packets.NorIsTheOneThatLeadsWhenTheReceiverStarts`.
 
 **Cost.** A checksum of each packet, 1 MB for each receiver, and 4 ms before a live round is sent.
 

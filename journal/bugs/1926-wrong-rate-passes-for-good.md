@@ -18,11 +18,9 @@ Half the rate also passes on one address, and in `tidelock vdif`, if each second
 Two long ones, or two short ones of about one length, with no sound one between, disprove the rate. So does one that is long by more than 8 frames or a tenth. If an earlier second went further, a short one must also [have taken a whole second to come](1961-lower-rate-in-the-night-goes-unseen.md).
 Headers that state the rate keep the tenth of slack.
 
-**Open in part.** To refuse 125 frames for 128 by their numbers [lost sound streams](2064-recording-without-each-seconds-end-is-refused.md) that lack the end of each second, whose numbers are the same. So up to a tenth, a second is short only if its times of arrival show that.
-A recording, a fast replay or a sender of bursts has no such times, and its low rate passes for loss: `radio/tests/system/captures/slightly_low_rate_is_refused_without_true_times.py`.
-So does any rate that is low by no more than two frames a second, or a hundredth.
+**That left a part open.** To refuse 125 frames for 128 by their numbers [lost sound streams](2064-recording-without-each-seconds-end-is-refused.md) that lack the end of each second, whose numbers are the same. So a rate that was low by up to a tenth passed unless the times of arrival showed it.
 
-**Why it stays.** That test's capture is, byte for byte, one of the right rate whose digitiser blanks the last 3 frames of each second. To refuse it was tried, and was 2064. Only a header that states the rate tells them apart, and that is heeded.
+**Second fix.** `VdifRateCheck` gave way to [the proof of a rate](../observatory/proven-streams.md). Both of those twins are refused, and `--trust-rate` settles which it is.
 
 **Test.** `radio/tests/system/captures/wrong_rate_is_refused_however_the_frames_come.py`, and `PacketRates.*`.
 

@@ -11,6 +11,8 @@ Any other such second clears the suspicion, so two delays in a night do not add 
 
 **Cost.** This undoes a part of [1926](1926-wrong-rate-passes-for-good.md): without true times of arrival, a rate that is low by up to a tenth passes, as it did in 5a247431.
 
-**Test.** `PacketRates.SecondsThatLackUpToATenthAreTakenAtAnyPace`, `PacketRates.SoAreTheyIfADelayHidesThePauseNowAndThen`, and `radio/tests/system/vdif/recording_that_lacks_each_seconds_end_is_logged.py`
+**Since then** such a recording is refused again, by [the proof of a rate](../observatory/proven-streams.md), but the message names `--trust-rate`, with which all of it is logged.
+
+**Test.** `PacketRates.SecondsThatAllLackTheirEndsAreTakenAtAnyPaceOnTheUsersWord`, and `radio/tests/system/vdif/recording_that_lacks_each_seconds_end_is_logged.py`
 
 **Found by** a tester of the fixes to the observatory's commands.

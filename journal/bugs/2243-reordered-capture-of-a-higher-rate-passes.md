@@ -7,7 +7,7 @@ It is what is left of 1720.
 
 **Cause.** `VdifRateCheck::see` counts a frame beyond the second's end only if it comes straight after the frame before it.
 
-**Fix.** None yet; it is open. Read the count of malformed packets.
+**Fix.** A second counts on if it has such a frame at all, whenever that comes: [the proof of a rate](../observatory/proven-streams.md).
 
 **Test.** `radio/tests/system/captures/reordered_capture_of_a_higher_rate_is_refused.py`.
 

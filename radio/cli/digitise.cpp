@@ -56,7 +56,7 @@ Packetiser packetiser_for(const Options& options, const radio::VdifOptions& stre
                                second_bytes));
   }
   return {values, static_cast<radio::Position>(second_bytes),
-          std::bind_front(radio::make_vdif_packet, first, second_bytes)};
+          std::bind_front(radio::make_vdif_packet_with_rate, first, second_bytes)};
 }
 
 // A sleep costs more than a packet, and ends late. So packets go a millisecond's worth at a time, or else it spins.

@@ -11,7 +11,8 @@ namespace tidelock::cli {
 namespace {
 
 constexpr int kMostCapturedInATurn = 4096;
-constexpr Duration kListingTime = 2s;  // For which streams are looked for, once it is clear that none will be taken.
+constexpr Duration kListingTime = 2s;   // For which streams are looked for, once it is clear that none will be taken.
+constexpr double kSurveyedSeconds = 3;  // Of a capture whose stream is declared in full.
 constexpr Duration kLookBeyondTheEnd = 2s;
 constexpr double kLeastSafeBufferSeconds = 0.1;
 constexpr Duration kIdlePeriod = 10ms;
@@ -52,8 +53,6 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
   if (lacks_declaration_ || (file_ && file_->can_be_read_twice())) {
     survey_.emplace(Survey{receiver.selector().copy(), loop.now()});
   }
-  // A live receiver that takes over from another has no time to lose.
-  if (capture_ || receiver.backlog().end() == 0) receiver.quarantine().doubt_the_rate();
   if (!capture_ && !survey_) return listen();
   ticker_.emplace(loop, 1ms, [this] { survey_ ? survey() : read_capture(); });
 }
@@ -74,7 +73,7 @@ void Intake::survey() {
     is_over = true;  // The receiver comes to the same place, and has taken what is before it by then.
   }
   is_over |= survey_->selector.declaration().is_complete() &&
-             static_cast<double>(survey_->bytes) > radio::kSecondsThatShowTheRate * receiver_->bytes_per_s();
+             static_cast<double>(survey_->bytes) > kSurveyedSeconds * receiver_->bytes_per_s();
   const bool will_refuse = lacks_declaration_ || survey_->selector.has_heard_several();
   if (!is_over && !(will_refuse && loop_->now() - survey_->began > kListingTime)) return;
   if (lacks_declaration_) {
@@ -84,7 +83,7 @@ void Intake::survey() {
                                                : "only packets that are left out because " + survey_->tally.complaint;
     throw BadInput("say whose packets are the feed's, with --station or --sender; heard " + heard);
   }
-  radio::insist_on_one_stream(survey_->selector, capture_->has_ended());
+  radio::insist_on_one_stream(survey_->selector);
   survey_.reset();
   capture_.emplace(*file_);
 }
@@ -153,14 +152,18 @@ void Intake::read_capture() {
   } catch (const BadInput& error) {
     if (!done_at_) damage_ = error.what();
   }
-  try {
-    receiver_->quarantine().finish();
-    receiver_->sequencer().finish(flags_.vdif.options.until || !damage_.empty() || interrupted_ ? 0 : open_below_);
-    if (!done_at_) radio::insist_on_one_stream(receiver_->selector(), true);
-  } catch (const BadInput& error) {
-    if (damage_.empty()) damage_ = error.what();
-  }
-  if (damage_.empty() && !interrupted_ && (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
+  const auto note_damage_of = [&](const Task& step) {
+    try {
+      step();
+    } catch (const BadInput& error) {
+      if (damage_.empty()) damage_ = error.what();
+    }
+  };
+  note_damage_of([&] { receiver_->quarantine().finish(); });
+  note_damage_of([&] { receiver_->sequencer().finish(!damage_.empty() || interrupted_ ? 0 : open_below_); });
+  const bool is_finished = receiver_->sequencer().unfinished_end() == backlog.end();
+  if (damage_.empty() && !interrupted_ && is_finished &&
+      (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
     const Round last = radio::divide_up(backlog.end(), backlog.round_bytes());
     const Round until = flags_.vdif.options.until.value_or(last < open_below_ ? backlog.ready() : last);
     backlog.flag_up_to(radio::position_of_round(until, backlog.round_bytes()));
@@ -222,7 +225,9 @@ void Intake::report_end() {
   report_trouble();
   const radio::Tally& tally = receiver_->tally();
   const bool all_logged = receiver_->sequencer().has_only_repeats();
-  if (capture_ && !interrupted_ && tally.taken == 0 && !all_logged && !receiver_->sequencer().done()) {
+  const bool is_unfinished = receiver_->sequencer().unfinished_end() > receiver_->backlog().end();
+  if (capture_ && !interrupted_ && tally.taken == 0 && !all_logged && !is_unfinished &&
+      !receiver_->sequencer().done()) {
     throw BadInput(
         fmt::format("{} has no samples for this feed. {}", flags_.pcap, damage_.empty() ? summary() : damage_));
   }

@@ -65,7 +65,7 @@ void PacketFlags::add_to(CLI::App& app) {
   auto* file = app.add_option("--pcap", pcap, "Or a capture of them")->type_name("FILE")->excludes(live);
   app.add_option("--station", station, "Take only those with this station's or digitiser's number")
       ->transform(station_letters());
-  app.add_option("--sender", senders, "Take only those from these hosts")
+  app.add_option("--sender", senders, "Take only those from these hosts; 0.0.0.0 is any")
       ->type_name("HOST[,...]")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -80,8 +80,8 @@ void PacketFlags::add_to(CLI::App& app) {
       ->capture_default_str();
   vdif.add_to(app);
   app.get_option("--max-gap")->description("The most seconds to flag on the word of time stamps alone");
-  for (const char* name :
-       {"--thread", "--channel", "--twos-complement", "--symmetric", "--sideband", "--ignore-extended"})
+  for (const char* name : {"--thread", "--channel", "--twos-complement", "--symmetric", "--sideband", "--band-edge",
+                           "--trust-coding", "--trust-rate", "--ignore-extended"})
     app.get_option(name)->group("For VDIF");
 
   auto* first = app.add_option("--first-sample", meerkat.first_sample, "The time stamp of round 0");
@@ -125,7 +125,7 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
     sample_bytes = options.wide ? 2 : 1;
   } else {
     if (needs_origin && !stream.start) throw BadInput("say when round 0 is, with --start");
-    depacketiser = std::make_unique<radio::VdifDepacketiser>(stream);
+    depacketiser = std::make_unique<radio::VdifDepacketiser>(stream, pcap.empty());
   }
   const radio::SequencerOptions sequence{
       .bytes_per_s = static_cast<double>(stream.sample_rate) * sample_bytes,
@@ -134,7 +134,8 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
       .hold = from_seconds(hold_s),
       .max_gap = std::chrono::seconds(stream.max_gap_s)};
   return std::make_unique<radio::Receiver>(
-      radio::ReceiverOptions{round_bytes, from, sequence, declaration(), pcap.empty()}, std::move(depacketiser));
+      radio::ReceiverOptions{round_bytes, from, sequence, declaration(), pcap.empty(), pcap.empty()},
+      std::move(depacketiser));
 }
 
 }  // namespace tidelock::cli

@@ -133,10 +133,6 @@ void vouch_for(const std::string& capture, radio::Receiver& receiver, const radi
   const auto is_wanted = [&](std::optional<radio::Position> place) {
     return place && *place >= 0 && *place < receiver.sequence().end && *place / backlog.round_bytes() < run_end;
   };
-  if (const auto change = receiver.selector().format().change_of_rate(); is_wanted(change)) {
-    throw Failure(fmt::format("{} changes its sample rate at round {}; the next two seconds are at the wrong times",
-                              capture, *change / backlog.round_bytes()));
-  }
   if (const auto first = receiver.omissions().first(); is_wanted(first)) {
     throw Failure(
         fmt::format("{} has packets of the stream that cannot be read, the first near round {}; they are in fragments, "

@@ -29,6 +29,10 @@ std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
              "--sideband", [this](const std::string& side) { options.choice.lower_sideband = side == "lower"; },
              "upper, or lower to turn the spectrum over")
           ->check(CLI::IsMember({"upper", "lower"}).description("")),
+      app.add_flag("--band-edge", options.choice.band_edge,
+                   "Complex samples have zero frequency at the edge of the band, not in its middle"),
+      app.add_flag("--trust-coding", options.choice.trusts_coding, "The coding is right, however the samples look"),
+      app.add_flag("--trust-rate", options.trusts_rate, "The sample rate is right, wherever the frame numbers end"),
       app.add_flag("--ignore-extended", options.choice.ignore_extended,
                    "The extended headers are wrong; do not read them"),
       app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's")

@@ -8,7 +8,7 @@
 #include "core/types.hpp"
 #include "radio/packets/address.hpp"
 #include "radio/vdif/position.hpp"
-#include "radio/vdif/vdif_rate_check.hpp"
+#include "radio/vdif/rate_proof.hpp"
 
 namespace tidelock::radio {
 
@@ -35,7 +35,7 @@ struct Samples {
   Origin origin;
   std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
   Position wrap = 0;              // If the stamps wrap, it may lie any number of these further on.
-  RateDoubt rate_doubt = RateDoubt::none;
+  std::int64_t second = 0;        // As its format's RateProof knows it.
 
   Position end() const { return position + size; }
 };
@@ -70,10 +70,9 @@ class Depacketiser {
   virtual std::optional<Samples> take(const Datagram& datagram, Tally& tally) = 0;
   virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
-  // How the packets so far contradict the sample rate, if they do.
-  virtual std::string misfit(bool /*has_ended*/) const { return {}; }
-  virtual std::string misfit_of(const Origin& /*stream*/) const { return {}; }  // If it were to end here.
-  virtual std::optional<Position> change_of_rate() const { return {}; }         // Once a capture has ended.
+  // If its headers may leave the sample rate or the coding open.
+  virtual const RateProof* rate_proof() const { return nullptr; }
+  virtual const CodingCheck* coding_check() const { return nullptr; }
   virtual bool has_begun_more() const { return false; }  // It has part of something later than all that it gave.
   void keep_to(std::optional<std::uint64_t> station) { station_ = station; }
 

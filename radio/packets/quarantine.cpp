@@ -1,113 +1,127 @@
 #include "radio/packets/quarantine.hpp"
 
-#include <cstdlib>
 #include <utility>
 
 namespace tidelock::radio {
 namespace {
 
-constexpr Duration kLongestWait = std::chrono::seconds(kSecondsThatShowTheRate);
+constexpr Duration kLongestSilence = 3s;
 // Well within what the attendant's flags trail by. Streams that keep contradicting each other must not hold those up.
 constexpr Duration kWorthAClaim = 1s;
 constexpr std::size_t kMostUnrivalled = 16384;  // Only invalid packets, which settle nothing, can make so many.
-
-std::int64_t second_of(const Samples& samples) {
-  const auto [second, rest] = std::div(samples.position, static_cast<Position>(samples.bytes_per_s));
-  return rest < 0 ? second - 1 : second;
-}
+constexpr std::size_t kOpeningPackets = 2048;   // Or those of an outage's time, if they are fewer.
 
 }  // namespace
 
 void Quarantine::add(std::optional<Samples> samples, Time arrival) {
   Packet packet{selector_.disputed(), std::move(samples), arrival};
-  if (!packet.samples && !packet.disputed) return;
+  if (!packet.samples && !packet.disputed) return release(Outlook::flowing);
   if (packet.samples && !packet.samples->values.empty()) silent_since_.reset();
   if (!selector_.has_two_streams()) {
     release_unrivalled();
   } else if (packet.disputed) {
-    drop_unrivalled();
+    drop(unrivalled_);
+    if (std::exchange(is_opening_, false)) drop(unproven_);
   } else {
     unrivalled_.push_back(std::move(packet));
     if (unrivalled_.size() == kMostUnrivalled) release_unrivalled();
     return;
   }
-  check_rate(std::move(packet));
+  await_proof(std::move(packet));
+  release(Outlook::flowing);
 }
 
 void Quarantine::advance(Time now) {
   now_ = now;
-  if (unrated_.empty() && unrivalled_.empty()) return waiting_since_.reset();
-  waiting_since_ = waiting_since_.value_or(now);
+  rival_awaited_since_ = unrivalled_.empty() ? std::nullopt : std::optional(rival_awaited_since_.value_or(now));
+  if (oldest().empty()) return;
   silent_since_ = silent_since_.value_or(now);
   const Duration silence = now - *silent_since_;
-  if (silence > kLongestWait) release_unrivalled();
-  if (unrated_.empty()) return;
-  const bool is_suspect = unrated_.front().samples->rate_doubt >= RateDoubt::stated_lower;
-  if (silence > (is_suspect ? kLongestWait : kOutage) || (is_live_ && now - *waiting_since_ > kLongestWait))
-    release_unrated();
+  if (silence > kLongestSilence) release_unrivalled();
+  if (silence > kOutage) release(silence > kLongestSilence && is_live_ ? Outlook::ended : Outlook::paused);
+}
+
+bool Quarantine::awaits_judgement() const {
+  const RateProof* proof = selector_.format().rate_proof();
+  const CodingCheck* coding = selector_.format().coding_check();
+  return !oldest().empty() && (proof == nullptr || !proof->has_refused()) &&
+         (coding == nullptr || coding->misfit().empty());
 }
 
 std::optional<Round> Quarantine::first_round() const {
-  if (oldest().empty() || now_ - waiting_since_.value_or(now_) < kWorthAClaim) return {};
-  if (oldest().front().samples->rate_doubt == RateDoubt::disproved) return {};
-  return std::max(oldest().front().samples->position, backlog_.end()) / backlog_.round_bytes();
+  const auto first = std::ranges::find_if(oldest(), [](const Packet& packet) { return packet.samples.has_value(); });
+  if (first == oldest().end() || !awaits_judgement()) return {};
+  if (now_ - (unproven_.empty() ? rival_awaited_since_.value_or(now_) : first->arrival) < kWorthAClaim) return {};
+  return std::max(first->samples->position, backlog_.end()) / backlog_.round_bytes();
 }
 
-void Quarantine::check_rate(Packet packet) {
-  const bool is_valid = packet.samples && !packet.samples->values.empty();
-  if (is_valid ? packet.samples->rate_doubt <= tolerated_ : unrated_.empty()) {
-    release_unrated();
-    return pass_on(std::move(packet));
-  }
-  // The second before it has not mended matters.
-  if (is_valid && packet.samples->rate_doubt == RateDoubt::disproved && !unrated_.empty() &&
-      second_of(*unrated_.front().samples) != second_of(*packet.samples))
-    release_unrated();
-  const std::optional<Samples>& samples = unrated_.emplace_back(std::move(packet)).samples;
+void Quarantine::await_proof(Packet packet) {
+  const std::optional<Samples>& samples = unproven_.emplace_back(std::move(packet)).samples;
   if (!samples) return;
   const bool follows_on =
-      samples->end() > unrated_end_ && samples->position - unrated_end_ <= kReachPackets * samples->size;
-  if (follows_on || unrated_.size() == 1) unrated_end_ = samples->end();
-  unrated_bytes_ += samples->size;
-  if (unrated_bytes_ > kSecondsThatShowTheRate * samples->bytes_per_s) release_unrated();
+      samples->end() > unproven_end_ && samples->position - unproven_end_ <= kReachPackets * samples->size;
+  if (follows_on || unproven_.size() == 1) unproven_end_ = samples->end();
 }
 
 // They all go into the backlog at once, which must not use up its hold.
 void Quarantine::release_unrivalled() {
-  for (Packet& packet : std::exchange(unrivalled_, {})) {
-    backlog_.add_room(packet.samples->size);
-    check_rate(std::move(packet));
+  rival_awaited_since_.reset();
+  for (; !unrivalled_.empty(); unrivalled_.pop_front()) {
+    backlog_.add_room(unrivalled_.front().samples->size);
+    await_proof(std::move(unrivalled_.front()));
   }
 }
 
-void Quarantine::drop_unrivalled() {
-  tally_.foreign += unrivalled_.size();
-  unrivalled_.clear();
-  if (unrated_.empty()) waiting_since_.reset();
+void Quarantine::drop(std::deque<Packet>& packets) {
+  tally_.foreign += std::ranges::count_if(packets, [](const Packet& packet) { return packet.samples.has_value(); });
+  packets.clear();
+  rival_awaited_since_.reset();
 }
 
-void Quarantine::release_unrated() {
-  if (unrated_.empty()) return;
-  waiting_since_.reset();
-  unrated_bytes_ = 0;
-  for (Packet& packet : std::exchange(unrated_, {})) {
-    std::string misfit = packet.samples ? selector_.format().misfit_of(packet.samples->origin) : "";
-    if (misfit.empty()) {
-      backlog_.add_room(packet.samples ? packet.samples->size : 0);
-      pass_on(std::move(packet));
-    } else if (is_live_) {
-      tally_.leave_out(&Tally::malformed, std::move(misfit));
+// In a pause, a packet that would be refused goes on waiting, since the stream may yet speak for it.
+void Quarantine::release(Outlook outlook) {
+  if (unproven_.empty()) return;
+  const Depacketiser& format = selector_.format();
+  is_opening_ &= outlook == Outlook::flowing && unproven_.size() < kOpeningPackets &&
+                 unproven_.back().arrival - unproven_.front().arrival < kOutage;
+  const RateProof* proof = format.rate_proof();
+  std::optional<RateProof> ended;
+  if (proof != nullptr && (outlook == Outlook::ended || (outlook == Outlook::paused && !proof->may_be_lower())))
+    proof = &ended.emplace(proof->ended());
+  const CodingCheck* coding = format.coding_check();
+  const bool all_wait = is_opening_ || (coding != nullptr && coding->awaits_more() && outlook == Outlook::flowing);
+  // A second goes into the backlog at once, and may overrun a hold that was not yet used up.
+  const bool may_overrun = backlog_.bytes() < sequencer_.hold_bytes();
+  while (!unproven_.empty() && !all_wait) {
+    const std::optional<Samples>& next = unproven_.front().samples;
+    const RateVerdict verdict = proof != nullptr && next ? proof->verdict(next->second) : RateVerdict::proven;
+    if (verdict == RateVerdict::waits || (verdict == RateVerdict::refused && outlook == Outlook::paused)) break;
+    Packet packet = std::move(unproven_.front());
+    unproven_.pop_front();
+    if (verdict == RateVerdict::refused) {
+      refuse(*packet.samples, proof->misfit());
+    } else if (packet.samples && coding != nullptr && !coding->misfit().empty()) {
+      refuse(*packet.samples, coding->misfit());
     } else {
-      throw BadInput("the capture does not fit: " + misfit);
+      if (packet.samples && may_overrun && backlog_.bytes() + packet.samples->size > sequencer_.hold_bytes())
+        backlog_.add_room(packet.samples->size);
+      pass_on(std::move(packet));
     }
   }
+  sequencer_.await_packets_since(unproven_.empty() ? std::nullopt : std::optional(unproven_.front().arrival));
 }
 
 void Quarantine::pass_on(Packet packet) {
+  sequencer_.await_packets_since(packet.arrival);
   if (packet.disputed) sequencer_.withdraw(*packet.disputed);
-  if (!packet.samples) return;
-  if (!packet.samples->values.empty()) tolerated_ = RateDoubt::stated_lower;  // It has been taken at that rate now.
-  sequencer_.add(std::move(*packet.samples), packet.arrival);
+  if (packet.samples) sequencer_.add(std::move(*packet.samples), packet.arrival);
+}
+
+void Quarantine::refuse(const Samples& samples, const std::string& misfit) {
+  tally_.leave_out(&Tally::malformed, misfit);
+  if (is_live_ || !sequencer_.wants(samples)) return;
+  unproven_.clear();
+  throw BadInput("the capture does not fit: " + misfit);
 }
 
 }  // namespace tidelock::radio

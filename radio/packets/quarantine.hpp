@@ -1,9 +1,12 @@
 // Keeps packets from the sequencer while only later ones can show whether they belong in the feed. A log takes back
 // neither samples nor flags, so such packets are neither taken nor dropped. They wait, and go on as they came.
 //
-// There are two such doubts. After two streams have been heard, a packet's rival may be yet to come, or the stamps may
-// merely have stepped back. And until the frame numbers have passed a second's end, the sample rate may be wrong.
+// After two streams have been heard, a packet's rival may be yet to come, or the stamps may merely have stepped back.
+// A receiver's first packets may have a rival that trails them. And the format may have doubts of its own, such as a
+// sample rate that the frame numbers have not yet proven.
 #pragma once
+
+#include <deque>
 
 #include "radio/packets/selector.hpp"
 #include "radio/packets/sequencer.hpp"
@@ -12,20 +15,26 @@ namespace tidelock::radio {
 
 class Quarantine {
  public:
-  Quarantine(bool is_live, const Selector& selector, Sequencer& sequencer, Backlog& backlog, Tally& tally)
-      : is_live_(is_live), selector_(selector), sequencer_(sequencer), backlog_(backlog), tally_(tally) {}
+  Quarantine(bool is_live, bool awaits_a_rival, const Selector& selector, Sequencer& sequencer, Backlog& backlog,
+             Tally& tally)
+      : is_live_(is_live),
+        is_opening_(awaits_a_rival),
+        selector_(selector),
+        sequencer_(sequencer),
+        backlog_(backlog),
+        tally_(tally) {}
 
-  // Nothing has borne the rate out. Otherwise packets wait for that only if their own headers may mean a lower one.
-  void doubt_the_rate() { tolerated_ = RateDoubt::none; }
-  // What the selector has just made of a datagram.
+  // What the selector has just made of a datagram. These three throw BadInput if a capture's packets are refused.
   void add(std::optional<Samples> samples, Time arrival);
   // No more packets are to be had for now. A stream that has fallen silent will show nothing more.
   void advance(Time now);
   // Nor will a capture that has ended. None of that waits for a rival, since one with two streams is refused.
-  void finish() { release_unrated(); }
+  void finish() { release(Outlook::ended); }
   bool holds_any_that_came_by(Time time) const { return !oldest().empty() && oldest().front().arrival <= time; }
-  // How far the stream has got, with those that wait only for the rate.
-  Position reached() const { return std::max(backlog_.end(), unrated_.empty() ? -kFar : unrated_end_); }
+  // It holds packets that may yet be taken, so the antenna is late, and not silent.
+  bool awaits_judgement() const;
+  // How far the stream has got, with those that wait only for proof.
+  Position reached() const { return std::max(backlog_.end(), unproven_.empty() ? -kFar : unproven_end_); }
   // The first round for which it has had samples for a while.
   std::optional<Round> first_round() const;
 
@@ -35,25 +44,26 @@ class Quarantine {
     std::optional<Samples> samples;
     Time arrival{};
   };
+  enum class Outlook : std::uint8_t { flowing, paused, ended };
 
-  const std::vector<Packet>& oldest() const { return unrated_.empty() ? unrivalled_ : unrated_; }
-  void check_rate(Packet packet);
+  const std::deque<Packet>& oldest() const { return unproven_.empty() ? unrivalled_ : unproven_; }
+  void await_proof(Packet packet);
   void release_unrivalled();
-  void drop_unrivalled();
-  void release_unrated();
+  void drop(std::deque<Packet>& packets);
+  void release(Outlook outlook);
   void pass_on(Packet packet);
+  void refuse(const Samples& samples, const std::string& misfit);
 
   bool is_live_;
+  bool is_opening_;  // The first packets wait for a rival.
   const Selector& selector_;
   Sequencer& sequencer_;
   Backlog& backlog_;
   Tally& tally_;
-  std::vector<Packet> unrivalled_;  // Since the last contradiction.
-  std::vector<Packet> unrated_;     // They came before those.
-  std::uint64_t unrated_bytes_ = 0;
-  Position unrated_end_ = 0;  // But for strays.
-  RateDoubt tolerated_ = RateDoubt::unproven;
-  std::optional<Time> waiting_since_;
+  std::deque<Packet> unrivalled_;  // Since the last contradiction.
+  std::deque<Packet> unproven_;    // They came before those.
+  Position unproven_end_ = 0;      // But for strays.
+  std::optional<Time> rival_awaited_since_;
   std::optional<Time> silent_since_;
   Time now_{};
 };

@@ -4,6 +4,7 @@
 
 #include "radio/packets/omissions.hpp"
 #include "radio/packets/quarantine.hpp"
+#include "radio/packets/senders.hpp"
 
 namespace tidelock::radio {
 
@@ -12,13 +13,12 @@ struct ReceiverOptions {
   Round from = 0;
   SequencerOptions sequence;
   Declaration stream;
-  bool live = true;  // Otherwise the packets can wait, and whoever reads them keeps the backlog short.
+  bool live = true;             // Otherwise the packets can wait, and whoever reads them keeps the backlog short.
+  bool awaits_a_rival = false;  // With its first packets.
 };
 
-// Throws BadInput unless a capture has had just one stream so far, at the rate that it is taken for.
-inline void insist_on_one_stream(const Selector& selector, bool has_ended = false) {
-  if (const std::string misfit = selector.format().misfit(has_ended); !misfit.empty() && !selector.has_heard_several())
-    throw BadInput("the capture does not fit: " + misfit);
+// Throws BadInput unless a capture has had just one stream so far.
+inline void insist_on_one_stream(const Selector& selector) {
   if (!selector.has_heard_several()) return;
   if (selector.has_heard_one_origin()) {
     throw BadInput("the capture has two streams with other samples for the same time, and both are " +
@@ -36,16 +36,19 @@ class Receiver {
         backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX,
                  static_cast<Position>(options.sequence.bytes_per_s * to_seconds(kOutage))),
         sequencer_(options.sequence, options.live, backlog_, tally_),
-        quarantine_(options.live, selector_, sequencer_, backlog_, tally_) {}
+        quarantine_(options.live, options.awaits_a_rival, selector_, sequencer_, backlog_, tally_) {}
   Receiver(const Receiver&) = delete;
 
   // Throws BadInput if a capture cannot be followed any further.
   void take(const Datagram& datagram) {
+    const bool names_no_sender = options_.live && selector_.declaration().senders.empty();
+    if (names_no_sender && !senders_.admits(datagram, tally_)) return;
     selector_.note_position(quarantine_.reached());
     const std::uint64_t malformed = tally_.malformed;
     std::optional<Samples> samples = selector_.take(datagram, tally_);
     if (!options_.live && samples) omissions_.note_read(*samples);
     if (!options_.live && tally_.malformed > malformed) omissions_.note_malformed(datagram);
+    if (names_no_sender) note_sender(samples);
     if (!samples) quarantine_.add({}, datagram.arrival);
     if (!options_.live) insist_on_one_stream(selector_);
     if (!samples) return;
@@ -65,8 +68,18 @@ class Receiver {
   std::string advice() const { return selector_.format().advice(); }
 
  private:
+  void note_sender(const std::optional<Samples>& samples) {
+    if (selector_.disputed() || selector_.has_two_streams()) return senders_.note_contradiction();
+    if (!samples || samples->values.empty()) return;
+    const auto ahead = static_cast<double>(samples->end() - backlog_.end());
+    const double rate = samples->bytes_per_s != 0 ? static_cast<double>(samples->bytes_per_s) : bytes_per_s();
+    if (ahead > 0 && ahead < rate * to_seconds(options_.sequence.hold))
+      senders_.note_flow(samples->origin.sender, static_cast<double>(samples->size) / rate);
+  }
+
   ReceiverOptions options_;
   Selector selector_;
+  Senders senders_;
   Tally tally_;
   Omissions omissions_{selector_};
   Backlog backlog_;

@@ -43,7 +43,6 @@ std::optional<Samples> Selector::take(const Datagram& datagram, Tally& tally) {
   std::optional<Samples> samples = format_->take(datagram, tally);
   if (!samples) return {};
 
-  if (samples->rate_doubt == RateDoubt::disproved) return samples;  // Its place means nothing, so it is no rival.
   Heard& heard = note_origin(samples->origin);
   ++heard.packets;
   if (rivalry_.contradicts(samples->position, samples->values.view(), reached_, heard.source))

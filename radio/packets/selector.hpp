@@ -1,5 +1,5 @@
-// Picks a feed's packets out of all that come. Which those are is declared, and never guessed from what came first, or
-// most: a receiver that has just started would guess otherwise than the one before it.
+// Picks a feed's packets out of all that come. Which those are is declared, and never guessed from which of two came
+// first, or most: a receiver that has just started would guess otherwise than the one before it.
 #pragma once
 
 #include <algorithm>
@@ -16,13 +16,16 @@ struct Declaration {
   std::optional<std::uint64_t> station;
   std::vector<UdpAddress> addresses;
 
-  bool names(const IpAddress& sender) const { return std::ranges::count(senders, sender) > 0; }
+  bool names(const IpAddress& sender) const {
+    return std::ranges::any_of(senders, [&](const IpAddress& each) { return each == sender || each.is_any(); });
+  }
   bool names(const UdpAddress& destination) const {
     return std::ranges::any_of(addresses, [&](const UdpAddress& address) { return address.covers(destination); });
   }
-  bool names_a_digitiser() const { return !senders.empty() || station.has_value(); }
+  bool names_a_digitiser() const { return (!senders.empty() && !senders.front().is_any()) || station.has_value(); }
   bool is_complete() const {  // No two origins can fit it.
-    return senders.size() == 1 && station && !addresses.empty() && !addresses.front().host.is_any();
+    return senders.size() == 1 && !senders.front().is_any() && station && !addresses.empty() &&
+           !addresses.front().host.is_any();
   }
 };
 

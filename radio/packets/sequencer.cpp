@@ -181,6 +181,7 @@ void Sequencer::add(Samples samples, Time arrival) {
 }
 
 void Sequencer::advance(Time now) {
+  now = std::min(now, awaited_since_.value_or(now));
   if (!fix_) fix_ = {first_, now - options_.max_gap};
   settle(now);
   if (has_jump_lasted(now)) believe_jump(), settle(now);
@@ -265,12 +266,15 @@ void Sequencer::settle(Time now) {
     drop(waiting_, std::prev(waiting_.packets.end()));
 }
 
-// Most lossy captures have a gap within the patience of their end. So it goes by how late this one's packets have been.
+// That may have a packet that was overtaken, unless the user has said where the stream ends. Even then, nothing bears
+// out the stamp of a last packet that follows a gap, unless it is of the very round that the user has named.
 bool Sequencer::awaits_next_file(const Waiting& first) const {
-  const Duration disorder = std::max(most_late_, from_seconds(seconds_of(kWitnesses * first.samples.size)));
-  return divide_up(newest_ + first.samples.size, backlog_.round_bytes()) < open_below_ && has_begun() &&
-         !is_far(first.samples) &&
-         heard_at_ - std::max(latest_, first.arrival) < std::min(options_.patience, 2 * disorder);
+  const auto round_of = [&](Position end) { return divide_up(end, backlog_.round_bytes()); };
+  if (round_of(newest_ + first.samples.size) >= open_below_ || !(has_begun() || has_repeats_) || is_far(first.samples))
+    return false;
+  if (options_.end == kFar) return heard_at_ - std::max(latest_, first.arrival) < options_.patience;
+  return waiting_.packets.size() == 1 && first.arrival >= latest_ &&
+         round_of(first.samples.end()) < round_of(options_.end);
 }
 
 // False if it has to go on waiting.
@@ -337,7 +341,6 @@ void Sequencer::release(const Waiting& packet) {
     missing_.add({static_cast<Round>(backlog_.end()), static_cast<Round>(backlog_.end() + gap)});
   if (gap <= 0 || !is_live_) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   if (last_arrival > arrival) faster_path_ = {samples.position, arrival};
-  if (latest_ > arrival) most_late_ = std::max(most_late_, latest_ - arrival);
   latest_ = std::max(latest_, last_arrival);
   captured_ = captured;
   // A few may merely have been late. More show that the stream has not jumped after all.

@@ -49,7 +49,12 @@ class Sequencer {
   void withdraw(Position position);
   // No live packet that arrived before `now` is still to be added.
   void advance(Time now);
-  // The capture has ended. If that is below the round `open_below`, the next file may have packets that are only late.
+  // But for those that are being kept from it, of which the first arrived then.
+  void await_packets_since(std::optional<Time> arrival) { awaited_since_ = arrival; }
+  std::size_t hold_bytes() const { return options_.hold_bytes(); }
+  bool wants(const Samples& samples) const { return samples.end() > first_ && samples.position < options_.end; }
+  // The capture has ended. If that is below the round `open_below`, what only the next file or the user can settle is
+  // left unfinished.
   void finish(Round open_below = 0);
   // Of all that it has been given, with what is waiting for those.
   Position unfinished_end() const { return std::max(unfinished_end_, backlog_.end()); }
@@ -148,7 +153,7 @@ class Sequencer {
   Duration silence_{};            // The longest since `fix_`.
   Time latest_ = -kNever;         // Arrival, among the packets that were released.
   std::optional<Time> captured_;  // Of the last of those.
-  Duration most_late_{};          // The longest that any of them waited for an earlier one.
+  std::optional<Time> awaited_since_;
   Time swept_at_ = -kNever;
 };
 

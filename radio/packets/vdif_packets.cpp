@@ -56,9 +56,9 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
   }
   const Origin origin{datagram.sender, format.station, datagram.destination};
-  if (std::max(clippings_.size(), rates_.size()) > kMostStreams) clippings_.clear(), rates_.clear();
-  VdifRateCheck& rate = rates_[{origin.sender, origin.station}];
-  rate.see(header, extension, options_.sample_rate, datagram.arrival);
+  if (clippings_.size() > kMostStreams) clippings_.clear();
+  if (!options_.trusts_rate && options_.sample_rate % format.samples() == 0)
+    rate_.see(header, extension, options_.sample_rate);
   if (std::string misfit = header.misfit(options_.sample_rate); !misfit.empty())
     return tally.leave_out(&Tally::malformed, std::move(misfit));
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
@@ -67,10 +67,10 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   Samples samples{.position = header.position(*options_.start, options_.sample_rate),
                   .size = static_cast<Position>(format.values()),
                   .origin = origin,
-                  .bytes_per_s = options_.sample_rate * format.parts};
+                  .bytes_per_s = options_.sample_rate * format.parts,
+                  .second = header.seconds_after(0)};
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();
-  samples.rate_doubt = rate.doubt();
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
     if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, clippings_[origin]))
       tally.saturated += values.size();
@@ -78,28 +78,9 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   return samples;
 }
 
-std::string VdifDepacketiser::misfit(bool has_ended) const {
-  for (const auto& [origin, rate] : rates_) {
-    if (std::string misfit = rate.misfit(has_ended); !misfit.empty() && !rate.was_right_at_first()) return misfit;
-  }
-  return {};
-}
+namespace {
 
-std::string VdifDepacketiser::misfit_of(const Origin& stream) const {
-  const auto found = rates_.find({stream.sender, stream.station});
-  return found != rates_.end() ? found->second.misfit(true) : "";
-}
-
-std::optional<Position> VdifDepacketiser::change_of_rate() const {
-  for (const auto& [origin, rate] : rates_) {
-    if (const auto frame = rate.first_changed(); frame && options_.start)
-      return frame->position(*options_.start, options_.sample_rate);
-  }
-  return {};
-}
-
-Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values) {
-  VdifHeader header = first;
+Buffer make_packet(VdifHeader header, Position second_bytes, Position position, ByteView values, bool states_rate) {
   header.format.header_bytes = 32;
   header.format.frame_bytes = header.format.header_bytes + values.size();
   header.format.channels = 1;
@@ -109,9 +90,20 @@ Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position positi
   header.invalid = std::memchr(values.data(), std::to_integer<int>(kFlagByte), values.size()) != nullptr;
   return Buffer::build(header.format.frame_bytes, [&](std::span<std::byte> packet) {
     header.write(packet);
+    if (states_rate) VdifExtension::state_rate(packet, second_bytes);
     std::ranges::transform(values, &packet[header.format.header_bytes],
                            [](std::byte value) { return value ^ std::byte{0x80}; });
   });
+}
+
+}  // namespace
+
+Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values) {
+  return make_packet(first, second_bytes, position, values, false);
+}
+
+Buffer make_vdif_packet_with_rate(const VdifHeader& first, Position second_bytes, Position position, ByteView values) {
+  return make_packet(first, second_bytes, position, values, true);
 }
 
 }  // namespace tidelock::radio

@@ -10,13 +10,13 @@ namespace tidelock::radio {
 
 class VdifDepacketiser final : public Depacketiser {
  public:
-  explicit VdifDepacketiser(const VdifOptions& options) : options_(options), decoder_(options.choice) {}
+  explicit VdifDepacketiser(const VdifOptions& options, bool is_live = true)
+      : options_(options), decoder_(options.choice), rate_(is_live) {}
   std::unique_ptr<Depacketiser> copy() const override { return std::make_unique<VdifDepacketiser>(options_); }
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
-  std::string advice() const override { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
-  std::string misfit(bool has_ended) const override;
-  std::string misfit_of(const Origin& stream) const override;
-  std::optional<Position> change_of_rate() const override;
+  std::string advice() const override { return advice_; }
+  const RateProof* rate_proof() const override { return options_.trusts_rate ? nullptr : &rate_; }
+  const CodingCheck* coding_check() const override { return &decoder_.coding(); }
 
  private:
   ByteView frame_in(ByteView payload);
@@ -24,12 +24,14 @@ class VdifDepacketiser final : public Depacketiser {
   VdifOptions options_;
   VdifDecoder decoder_;
   std::map<Origin, Clipping> clippings_;
-  std::map<Origin, VdifRateCheck> rates_;  // With no destination, since a stream may be dealt out over several.
+  RateProof rate_;
   std::string advice_;
   bool has_serials_ = false;  // As of the last packet that showed it.
 };
 
 // What a digitiser of 8 bits would send for these bytes of a feed. `first` is the header of its first frame.
 Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values);
+// The same, with an extended header that states the sample rate, if one can.
+Buffer make_vdif_packet_with_rate(const VdifHeader& first, Position second_bytes, Position position, ByteView values);
 
 }  // namespace tidelock::radio

@@ -16,7 +16,8 @@ constexpr std::uint64_t kPatienceFrames = 16384;  // Many turns of the 1,024 thr
 // So many bad frames in a row are no accident: the recording has changed, or its time has jumped.
 constexpr std::uint64_t kMostDamagedInARow = 64;
 constexpr std::uint64_t kMostDamagedAtTheEnd = 4;
-constexpr std::size_t kWitnesses = 4;  // So many frames in a row do not have damaged stamps.
+constexpr std::size_t kWitnesses = 4;      // So many frames in a row do not have damaged stamps.
+constexpr Duration kLongestUnproven = 3s;  // A live stream has shown its rate by then.
 constexpr std::size_t kMostGaps = 65536;
 constexpr const char* kLacksRate = "these VDIF headers do not say how many samples make a second; give --sample-rate";
 
@@ -46,18 +47,21 @@ VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
       end_(options.until ? position_of_round(*options.until, options.round_bytes) : kFar),
       input_at_(first_) {
   if (options.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
-  framer_.on_frame = [this](const VdifHeader& header, ByteView frame) { return take(header, frame), wants_more(); };
-  framer_.on_damage = [this](const std::string& problem) { note_damage(problem); };
+  framer_.on_frame = [this](const VdifHeader& header, ByteView frame) { return see(header, frame), wants_more(); };
+  framer_.on_damage = [this](const std::string& problem) {
+    unproven_.push_back({.offset = framer_.offset(), .damage = problem});
+    rate_.see_damage();
+    take_proven(rate_, true);
+  };
 }
 
 std::string VdifConverter::at_offset(const std::string& problem) const {
-  return fmt::format("the VDIF frame at byte offset {}: {}", framer_.offset(), problem);
+  return fmt::format("the VDIF frame at byte offset {}: {}", offset_, problem);
 }
 
 // It leaves a gap, which is flagged like any other.
 void VdifConverter::note_damage(const std::string& problem) {
   if (done()) return;
-  damaged_at_ = input_at_;
   if (counts_.damaged++ == 0) first_damage_ = at_offset(problem);
   if (damaged_in_a_row_++ == 0) lasting_damage_ = at_offset(problem);
   if (damaged_in_a_row_ == kMostDamagedInARow) throw BadInput(lasting_damage_);
@@ -68,22 +72,22 @@ void VdifConverter::push(ByteView bytes) {
 }
 
 void VdifConverter::pause() {
-  if (!done()) pass_on_after([&] { framer_.pause(); }, 0);
+  if (done()) return;
+  pass_on_after([&] { framer_.pause(); }, kReorderFrames);
+  pass_on_after([&] { take_in_a_pause(); }, 0);
 }
 
 void VdifConverter::tick(Duration since_last) {
+  if (std::exchange(is_silent_, true)) pass_on_after([&] { take_in_a_pause(); }, kReorderFrames);
   const Position aged = std::exchange(next_at_tick_, next_);
   stood_for_ = aged == next_ ? stood_for_ + since_last : 0s;
-  const bool is_silent = std::exchange(samples_seen_at_tick_, samples_seen_) == samples_seen_;
-  const bool is_stuck = aged == next_ && (!held_.empty() || (is_silent && !unplaced_.empty()));
-  stuck_ticks_ = is_stuck ? stuck_ticks_ + 1 : 0;
-  const bool holds_for_rate = !unplaced_.empty() || (awaits_rate() && samples_end_ > 0);
-  held_for_rate_ = holds_for_rate ? held_for_rate_ + since_last : 0s;
-  const bool is_at_risk = (stuck_ticks_ > 1 || holds_for_rate) && options_.flag_silent != kNever &&
+  stuck_ticks_ = aged == next_ && !held_.empty() ? stuck_ticks_ + 1 : 0;
+  if (!unproven_.empty()) unproven_for_ += since_last;
+  const bool is_at_risk = (stuck_ticks_ > 1 || !unproven_.empty()) && options_.flag_silent != kNever &&
                           !(options_.is_spared && options_.is_spared());
-  // A live stream has shown its rate by then. One that is read slowly must not be flagged meanwhile.
-  if (is_at_risk && held_for_rate_ >= std::min<Duration>(options_.flag_silent, kSecondsThatShowTheRate * 1s))
-    return pass_on_after([&] { check_rate(true), trusts_rate_ = true; }, 0);
+  // A stream that is read slowly must not be flagged while it waits for proof.
+  if (is_at_risk && !unproven_.empty() && unproven_for_ >= std::min(options_.flag_silent / 2, kLongestUnproven))
+    pass_on_after([&] { take_proven(rate_.ended(), false); }, 0);
   if (is_at_risk && stuck_ticks_ > 1 && stood_for_ >= options_.flag_silent)
     return pass_on_after([&] { give_up_gaps(); }, 0);
   pass_on(std::ranges::count_if(placed_, [&](const Placed& placed) { return placed.end > aged; }));
@@ -109,8 +113,11 @@ void VdifConverter::vouch() const {
       next_ % options_.round_bytes != 0 || (!done() && !held_.empty())) {
     throw BadInput(
         fmt::format("the input ends within round {0}, which is not logged since the next file may have the "
-                    "rest; give the files together, or, if this is the last, give it again with --until {1}",
-                    last, divide_up(held_end(), options_.round_bytes)));
+                    "rest; give the files together, or, if this is the last, give it again with --until {1}{2}",
+                    last, divide_up(held_end(), options_.round_bytes),
+                    held_.size() == 1 ? fmt::format("; or with --until {}, if its last frame's stamp is damaged",
+                                                    divide_up(next_, options_.round_bytes))
+                                      : ""));
   }
 }
 
@@ -131,66 +138,113 @@ Position VdifConverter::held_end() const {
   return held_.empty() ? next_ : held_.rbegin()->first + std::ssize(held_.rbegin()->second.values);
 }
 
-// That may begin with a frame that was overtaken. Most lossy recordings have a gap among their last kReorderFrames, so
-// it goes by how late this one's frames have been.
+// That may have a frame that was overtaken, unless the user has said where the stream ends. Even then, nothing bears
+// out the stamp of a last frame that follows a gap, unless it is of the very round that the user has named.
 bool VdifConverter::awaits_next_file() const {
   const auto& [position, first] = *held_.begin();
-  const Position end = held_end();
-  const auto reach = static_cast<Position>(2 * std::max(kWitnesses, most_overtaking_) * first.values.size());
-  const bool is_damage = damaged_at_ >= next_ && damaged_at_ < end;
-  return !options_.until && divide_up(end, options_.round_bytes) < options_.vouches_below.value_or(0) &&
-         next_ > first_ && position > next_ && end - next_ <= reach && !is_damage;
+  const Round end = divide_up(held_end(), options_.round_bytes);
+  if (end >= options_.vouches_below.value_or(0) || (next_ == first_ && !has_skipped_) || position <= next_)
+    return false;
+  return !options_.until || (held_.size() == 1 && first.overtaken == 0 && end < *options_.until);
 }
 
 void VdifConverter::place_the_rest() {
   framer_.finish();
-  check_rate(true);
+  take_proven(rate_.ended(), true);
+  offset_ = framer_.offset();
   drop_last_strays();
   while (!held_.empty() && !awaits_next_file()) release_first();
   if (!done() && damaged_in_a_row_ >= std::clamp<std::uint64_t>(counts_.frames, 1, kMostDamagedAtTheEnd))
     throw BadInput(lasting_damage_);
-  if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
-  if (next_ == first_ && !options_.until) refuse(fmt::format("the stream ends before round {}", options_.from));
+  if (!has_met_thread_) refuse_absent_thread();
+  if (next_ == first_ && held_.empty() && !options_.until)
+    refuse(fmt::format("the stream ends before round {}", options_.from));
   if (!held_.empty()) return;
   const Round end = divide_up(next_, options_.round_bytes);
   const bool is_open = end < options_.vouches_below.value_or(0) && divide_up(samples_end_, options_.round_bytes) == end;
   if (options_.until || !is_open) flag_up_to(options_.until ? end_ : position_of_round(end, options_.round_bytes));
 }
 
-void VdifConverter::take(VdifHeader header, ByteView frame) {
+void VdifConverter::see(VdifHeader header, ByteView frame) {
   if (header.thread != options_.choice.thread) {
-    if (++frames_of_others_ == kPatienceFrames && counts_.frames + counts_.invalid == 0) refuse_absent_thread();
+    if (++frames_of_others_ == kPatienceFrames && !has_met_thread_) refuse_absent_thread();
     return;
   }
-  if (done()) return look_beyond_the_end(header);
+  has_met_thread_ = true;
   const VdifExtension extension(header.format, frame, options_.choice);
   header.invalid |= extension.marks_invalid();
+  if (!header.invalid) {
+    is_silent_ = false;
+    if (options_.sample_rate == 0) options_.sample_rate = extension.sample_rate();
+    if (options_.sample_rate == 0 || options_.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
+    if (!options_.start) options_.start = start_by_default(options_, header);
+  }
+  if (!options_.trusts_rate && (header.invalid || misfit(header, extension).empty())) {
+    rate_.see(header, extension, options_.sample_rate);
+  } else {
+    rate_.see_damage();
+  }
+  unproven_.push_back({framer_.offset(), header, {frame.begin(), frame.end()}, {}});
+  const std::size_t waiting = unproven_.size();
+  take_proven(rate_, true);
+  if (unproven_.size() < waiting) unproven_for_ = {};
+}
+
+// Unless the proof is final, frames that it refuses go on waiting.
+void VdifConverter::take_proven(const RateProof& proof, bool is_final) {
+  while (!unproven_.empty()) {
+    const bool is_judged = unproven_.front().damage.empty() && !done();
+    const RateVerdict verdict =
+        is_judged ? proof.verdict(unproven_.front().header.seconds_after(0)) : RateVerdict::proven;
+    if (verdict == RateVerdict::waits || (verdict == RateVerdict::refused && !is_final)) return;
+    const Unproven next = std::move(unproven_.front());
+    unproven_.pop_front();
+    offset_ = next.offset;
+    if (!next.damage.empty()) {
+      note_damage(next.damage);
+    } else if (verdict == RateVerdict::refused) {
+      refuse_rate(next.header, proof.misfit());
+    } else {
+      take(next.header, next.frame);
+    }
+  }
+}
+
+void VdifConverter::take_in_a_pause() {
+  if (!unproven_.empty() && !rate_.may_be_lower()) take_proven(rate_.ended(), false);
+}
+
+// What came before that frame is sound, and may be all that is wanted.
+void VdifConverter::refuse_rate(const VdifHeader& header, const std::string& misfit) {
+  if (header.invalid || position_of(header) < first_) return;
+  drop_last_strays();
+  while (!held_.empty()) release_first();
+  if (position_of(header) < end_) refuse(misfit);
+}
+
+void VdifConverter::take(const VdifHeader& header, ByteView frame) {
+  if (done()) return look_beyond_the_end(header);
+  const VdifExtension extension(header.format, frame, options_.choice);
   if (header.invalid) {
     ++counts_.invalid;
-    if (header.format.flaw().empty()) rate_.see(header, extension, options_.sample_rate);
     // If it can be placed, the feed goes on through an outage. If not, the gap that it leaves is flagged later.
     const auto known = framer_.threads().find(header.thread);
     const bool sensible =
         known != framer_.threads().end() ? known->second == header.format : header.format.flaw().empty();
     if (sensible && options_.start && options_.sample_rate != 0 && decoder_.misfit(header.format).empty() &&
         header.misfit(options_.sample_rate).empty() && jump(header).empty() && follows_on(header)) {
-      unplaced_.emplace_back(position_of(header), std::vector(header.format.values(), kFlagByte));
-      check_rate(false);
+      hold(position_of(header), std::vector(header.format.values(), kFlagByte));
     }
     return;
   }
-  if (options_.sample_rate == 0) options_.sample_rate = extension.sample_rate();
-  if (options_.sample_rate == 0 || options_.sample_rate > kMaxSampleRate) throw BadInput(kLacksRate);
-  if (!options_.start) options_.start = start_by_default(options_, header);
   if (const std::string problem = misfit(header, extension); !problem.empty()) {
     return counts_.frames == 0 ? refuse(problem) : note_damage(problem);
   }
   if (const std::string problem = header.misfit(options_.sample_rate); !problem.empty()) {
-    rate_.see(header, extension, options_.sample_rate);
-    if (rate_.counts_on_far()) damaged_in_a_row_ = 0;  // Its second's end will show what they are.
-    note_damage(problem);
-    if (awaits_rate() && rate_.counts_on_far()) check_rate(true);
-    return;
+    // A proven second that counts on had a late pulse, and the stream has not changed.
+    const bool counts_on = header.frame * header.format.samples() < 2 * options_.sample_rate;
+    if (counts_on && !options_.trusts_rate) damaged_in_a_row_ = 0;
+    return note_damage(problem);
   }
   if (const std::string problem = jump(header); !problem.empty()) {
     note_left_out(position_of(header), {static_cast<Position>(header.format.values()), input_at_});
@@ -202,33 +256,13 @@ void VdifConverter::take(VdifHeader header, ByteView frame) {
   if (!decoder_.decode(header.format, frame.subspan(header.format.header_bytes), position_of(header), values,
                        clipping_))
     ++counts_.clipped;
-  if (extension.is_verbatim())
+  if (extension.is_verbatim()) {
     std::ranges::transform(frame.last(values.size()), values.begin(), [](std::byte code) { return code ^ kFlagByte; });
-  unplaced_.emplace_back(position_of(header), std::move(values));
-  samples_seen_ += header.format.samples();
-  rate_.see(header, extension, options_.sample_rate);
-  check_rate(false);
-  if (done() && awaits_rate()) check_rate(true);
-}
-
-// A header that could mean half the rate has its frames wait, until their numbers tell, or three seconds' worth have
-// not.
-void VdifConverter::check_rate(bool has_ended) {
-  if (const std::string problem = rate_.misfit(has_ended); !problem.empty()) {
-    if (!rate_.was_right_at_first()) placed_.clear();
-    refuse(first_damage_.empty() ? problem : problem + ". The first damage was " + first_damage_);
+  } else if (!decoder_.coding().misfit().empty()) {
+    placed_.clear();
+    refuse(decoder_.coding().misfit());
   }
-  if (!has_ended && !trusts_rate_ && rate_.doubt() == RateDoubt::stated_lower &&
-      unplaced_.size() * unplaced_.back().second.size() < kSecondsThatShowTheRate * options_.sample_rate)
-    return;
-  for (auto& [position, values] : unplaced_) hold(position, std::move(values));
-  unplaced_.clear();
-}
-
-// With any other header they wait only while more keep coming.
-bool VdifConverter::awaits_rate() const {
-  return !has_given_any_ && !trusts_rate_ && rate_.doubt() != RateDoubt::none &&
-         samples_seen_ < kSecondsThatShowTheRate * options_.sample_rate;
+  hold(position_of(header), std::move(values));
 }
 
 void VdifConverter::emit(ByteView values) {
@@ -275,7 +309,7 @@ bool VdifConverter::is_after_an_outage(const VdifHeader& header, double gap_s) c
 
 // The stamp of an invalid frame may be rubbish too. Believed, it would have true frames given up for lost.
 bool VdifConverter::follows_on(const VdifHeader& header) const {
-  const Position newest = !unplaced_.empty() ? unplaced_.back().first : held_.empty() ? next_ : held_.rbegin()->first;
+  const Position newest = held_.empty() ? next_ : held_.rbegin()->first;
   return position_of(header) - newest <= static_cast<Position>(kReorderFrames / 8 * header.format.values());
 }
 
@@ -311,6 +345,7 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position end = position + std::ssize(values);
   const Position came_at = std::exchange(input_at_, end);
   if (end <= first_) {
+    has_skipped_ |= end > 0;
     if (options_.on_skipped) options_.on_skipped(end / static_cast<Position>(options_.round_bytes));
     return;
   }
@@ -337,7 +372,6 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
     return;
   }
   auto later = std::next(held_.emplace(position, Held{std::move(values), 0, came_at}).first);
-  most_overtaking_ = std::max<std::size_t>(most_overtaking_, std::distance(later, held_.end()));
   // Left to wait until the stream came up to it, a frame with a damaged stamp would take a true one's place.
   while (later != held_.end()) {
     later = ++later->second.overtaken >= kReorderFrames ? drop_stray(later) : std::next(later);
@@ -352,7 +386,6 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
 VdifConverter::HeldFrames::iterator VdifConverter::drop_stray(HeldFrames::iterator frame) {
   ++counts_.dropped;
   const Held& held = frame->second;
-  damaged_at_ = held.came_at;
   if (!are_flags(held.values)) note_left_out(frame->first, {std::ssize(held.values), held.came_at});
   return held_.erase(frame);
 }
@@ -378,7 +411,6 @@ void VdifConverter::drop_last_strays() {
 
 // The stream may come back, so a long gap is not flagged on the word of a stamp or two.
 void VdifConverter::give_up_gaps() {
-  check_rate(true);
   drop_last_strays();
   while (!held_.empty()) {
     const auto first = held_.begin();
@@ -421,10 +453,9 @@ void VdifConverter::pass_on(std::size_t kept) {
     flags.fill(kFlagByte);
     return flags;
   }();
-  if (kept > 0 && awaits_rate()) return;
+  if (kept > 0 && decoder_.coding().awaits_more()) return;
   for (; placed_.size() > kept; placed_.pop_front()) {
     const auto& [position, end, values] = placed_.front();
-    has_given_any_ = has_given_any_ || !are_flags(values);
     if (!values.empty()) emit(values);
     for (Position next = position; values.empty() && next < end; next += std::ssize(kFlags))
       emit(ByteView(kFlags).first(std::min(end - next, std::ssize(kFlags))));
@@ -434,9 +465,10 @@ void VdifConverter::pass_on(std::size_t kept) {
 void VdifConverter::refuse_absent_thread() const {
   std::vector<std::uint32_t> seen;
   for (const auto& [thread, format] : framer_.threads()) seen.push_back(thread);
-  refuse(seen.empty() ? "there is none"
-                      : fmt::format("none so far is of thread {}; give --thread, one of {}", options_.choice.thread,
-                                    fmt::join(seen, ", ")));
+  throw BadInput(fmt::format("the VDIF frame at byte offset {}: {}", framer_.offset(),
+                             seen.empty() ? "there is none"
+                                          : fmt::format("none so far is of thread {}; give --thread, one of {}",
+                                                        options_.choice.thread, fmt::join(seen, ", "))));
 }
 
 }  // namespace tidelock::radio

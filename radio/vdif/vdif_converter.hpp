@@ -11,10 +11,10 @@
 #include <optional>
 
 #include "core/round_set.hpp"
+#include "radio/vdif/rate_proof.hpp"
 #include "radio/vdif/rivalry.hpp"
 #include "radio/vdif/vdif_extension.hpp"
 #include "radio/vdif/vdif_framer.hpp"
-#include "radio/vdif/vdif_rate_check.hpp"
 
 namespace tidelock::radio {
 
@@ -37,6 +37,7 @@ struct VdifOptions {
   Duration flag_silent = kNever;
   std::function<bool()> is_spared;  // unless this says that nobody is about to. It is asked at each tick of the wait.
   std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
+  bool trusts_rate = false;                      // Frame numbers are not held against it.
 };
 
 // The start that a stream's first valid frame implies. Throws BadInput if it had to be given.
@@ -76,7 +77,7 @@ class VdifConverter {
   bool wants_more() const { return !done() || (options_.vouches_below && !missing_.empty() && !too_late_); }
   const Counts& counts() const { return counts_; }
   const std::string& first_damage() const { return first_damage_; }
-  std::string advice() const { return decoder_.advice().empty() ? advice_ : decoder_.advice(); }
+  std::string advice() const { return advice_; }
 
  private:
   struct Held {
@@ -85,6 +86,13 @@ class VdifConverter {
     Position came_at = 0;       // Where the frame before it in the input ended.
   };
   using HeldFrames = std::map<Position, Held>;
+  // A frame, or damage in its place.
+  struct Unproven {
+    std::uint64_t offset = 0;
+    VdifHeader header;
+    std::vector<std::byte> frame;
+    std::string damage;
+  };
   struct LeftOut {
     Position size = 0;
     Position came_at = 0;
@@ -93,13 +101,16 @@ class VdifConverter {
   std::string at_offset(const std::string& problem) const;
   [[noreturn]] void refuse(const std::string& problem) const { throw BadInput(at_offset(problem)); }
   void note_damage(const std::string& problem);
-  void take(VdifHeader header, ByteView frame);
+  void see(VdifHeader header, ByteView frame);
+  void take_proven(const RateProof& proof, bool is_final);
+  void take_in_a_pause();
+  void refuse_rate(const VdifHeader& header, const std::string& misfit);
+  void take(const VdifHeader& header, ByteView frame);
   std::string misfit(const VdifHeader& header, const VdifExtension& extension) const;
   std::string jump(const VdifHeader& header) const;
   Position position_of(const VdifHeader& header) const {
     return header.position(*options_.start, options_.sample_rate);
   }
-  void check_rate(bool has_ended);
   void emit(ByteView values);
   void hold(Position position, std::vector<std::byte> values);
   bool follows_on(const VdifHeader& header) const;
@@ -109,7 +120,6 @@ class VdifConverter {
   void give_up_gaps();
   void note_left_out(Position position, LeftOut frame);
   std::optional<Round> first_left_out() const;
-  bool awaits_rate() const;
   void release_first();
   void flag_up_to(Position position);
   void pass_on(std::size_t kept);
@@ -124,9 +134,12 @@ class VdifConverter {
   VdifOptions options_;
   VdifDecoder decoder_;
   Clipping clipping_;
-  VdifRateCheck rate_;
-  std::vector<std::pair<Position, std::vector<std::byte>>> unplaced_;  // While the rate is in doubt.
-  std::optional<std::byte> half_pair_;                                 // It has not gone to the sink yet.
+  RateProof rate_{false};
+  std::deque<Unproven> unproven_;  // As they came.
+  std::uint64_t offset_ = 0;       // Of the latest that was taken from those.
+  bool has_met_thread_ = false;
+  bool has_skipped_ = false;            // Any frames of the feed, from before `from`.
+  std::optional<std::byte> half_pair_;  // It has not gone to the sink yet.
   Sink sink_;
   VdifFramer framer_;
   std::uint64_t damaged_in_a_row_ = 0;
@@ -142,19 +155,14 @@ class VdifConverter {
   };
   std::deque<Placed> placed_;  // The latest before `next_`, for which a rival may still come.
   Rivalry rivalry_;
-  RoundSet missing_;                 // By bytes: the latest gaps.
-  std::optional<Round> too_late_;    // The first for which a frame came after its gap was flagged.
-  std::size_t most_overtaking_ = 0;  // Frames that came before an earlier one.
-  Position damaged_at_ = -kFar;      // Where the input was when it last had damage, or a stray.
+  RoundSet missing_;               // By bytes: the latest gaps.
+  std::optional<Round> too_late_;  // The first for which a frame came after its gap was flagged.
   Position samples_end_ = 0;
   Position next_at_tick_ = 0;
   Duration stood_for_{};  // Since `next_` last moved.
   int stuck_ticks_ = 0;   // Of that time, with frames waiting.
-  Duration held_for_rate_{};
-  bool trusts_rate_ = false;  // It could wait no longer for proof.
-  bool has_given_any_ = false;
-  std::uint64_t samples_seen_ = 0;
-  std::uint64_t samples_seen_at_tick_ = 0;
+  Duration unproven_for_{};
+  bool is_silent_ = false;  // No valid frame has come since the last tick.
   Position first_;
   Position next_;
   Position end_;

@@ -12,9 +12,6 @@ namespace tidelock::radio {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
-constexpr int kHalfStep = 3;                     // With 4 bits.
-constexpr std::int64_t kEnoughToJudge = 10'000;  // The mean of so much noise is within 0.5 of its true value.
-constexpr std::int64_t kMostSummed = 1'000'000;
 constexpr std::size_t kLeastJudged = 1024;  // Values, for clipping.
 
 bool are_too_many(std::size_t outermost, std::size_t values) {
@@ -45,6 +42,13 @@ void turn_over(Position position, std::span<std::byte> values) {
   }
 }
 
+// By negating every other complex sample.
+void shift_by_half_the_band(Position position, std::span<std::byte> values) {
+  for (std::byte& value : values) {
+    if ((position++ & 2) != 0) value = static_cast<std::byte>(-std::to_integer<int>(value));
+  }
+}
+
 // These two give level_of() by sums on bytes, which take a vector at a time where a table would take one.
 void expand_8_bits(ByteView payload, const VdifChoice& choice, std::byte* values) {
   const std::uint8_t sign = choice.twos_complement ? 0x80 : 0;
@@ -66,6 +70,7 @@ void expand_4_bits(ByteView payload, const VdifChoice& choice, std::byte* values
 
 std::string VdifDecoder::misfit(const VdifFormat& format) const {
   if (choice_.channel >= format.channels) return fmt::format("it has only channels 0 to {}", format.channels - 1);
+  if (choice_.band_edge && format.parts == 1) return "its samples are real; leave out --band-edge";
   if (!choice_.real || *choice_.real == (format.parts == 1)) return {};
   return format.parts == 1 ? "its samples are real; write the graph with --real"
                            : "its samples are complex; write the graph without --real";
@@ -125,23 +130,12 @@ bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, Position po
         }
       }
   }
-  if (bits_ == 4 && is_overloaded(values, recent)) return std::ranges::fill(values, kFlagByte), false;
-  if (bits_ == 4 && summed_ <= kMostSummed) note_mean(values);
+  const bool is_clipped = bits_ == 4 && is_overloaded(values, recent);
+  if (!choice_.trusts_coding) coding_.see(values, bits_, is_clipped);
+  if (is_clipped) return std::ranges::fill(values, kFlagByte), false;
   if (choice_.lower_sideband == true) turn_over(position, values);
+  if (choice_.band_edge) shift_by_half_the_band(position, values);
   return true;
-}
-
-void VdifDecoder::note_mean(std::span<const std::byte> values) {
-  for (const std::byte value : values) sum_ += static_cast<std::int8_t>(value);
-  summed_ += std::ssize(values);
-}
-
-std::string VdifDecoder::advice() const {
-  if (summed_ < kEnoughToJudge) return {};
-  const double mean = static_cast<double>(sum_) / static_cast<double>(summed_);
-  if (std::abs(mean - (choice_.symmetric ? kHalfStep : -kHalfStep)) > kHalfStep / 2.0) return {};
-  return fmt::format("the samples' mean is {:+.1f}, which is half a step from zero; {} --symmetric", mean,
-                     choice_.symmetric ? "leave out" : "give");
 }
 
 }  // namespace tidelock::radio

@@ -8,6 +8,7 @@
 #include <deque>
 #include <optional>
 
+#include "radio/vdif/coding_check.hpp"
 #include "radio/vdif/vdif_header.hpp"
 
 namespace tidelock::radio {
@@ -21,6 +22,8 @@ struct VdifChoice {
   std::optional<bool> real;            // What the samples must be.
   std::optional<bool> lower_sideband;  // Its spectrum is turned over. If this is not said, a header must not say so.
   bool ignore_extended = false;
+  bool band_edge = false;      // Of complex samples: zero frequency is at the edge of the band, and not its middle.
+  bool trusts_coding = false;  // However the samples look.
 };
 
 // Of one stream's last frames.
@@ -32,18 +35,16 @@ struct Clipping {
 
 class VdifDecoder {
  public:
-  explicit VdifDecoder(const VdifChoice& choice) : choice_(choice) {}
+  explicit VdifDecoder(const VdifChoice& choice) : choice_(choice), coding_(choice.twos_complement, choice.symmetric) {}
 
   // Why a format that has no flaw is not what was chosen, or nothing.
   std::string misfit(const VdifFormat& format) const;
   // False if the digitiser has clipped so many that all are flagged instead. `position` is that of the first value.
   [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, Position position, std::span<std::byte> values,
                             Clipping& recent);
-  // What to change, if the samples so far say that `symmetric` is wrong.
-  std::string advice() const;
+  const CodingCheck& coding() const { return coding_; }
 
  private:
-  void note_mean(std::span<const std::byte> values);
   void tabulate(std::uint32_t bits);
   bool is_overloaded(std::span<const std::byte> values, Clipping& recent) const;
   template <std::size_t kPerByte>
@@ -52,8 +53,7 @@ class VdifDecoder {
   VdifChoice choice_;
   std::uint32_t bits_ = 0;
   std::array<std::array<std::byte, 8>, 256> levels_ = {};  // Of the codes in a byte, for `bits_`.
-  std::int64_t sum_ = 0;                                   // Of the first values of 4 bits,
-  std::int64_t summed_ = 0;                                // this many.
+  CodingCheck coding_;
 };
 
 }  // namespace tidelock::radio

@@ -67,11 +67,21 @@ bool VdifExtension::marks_invalid() const {
 
 bool VdifExtension::is_verbatim() const {
   return words_ == kVerbatim && format_.bits == 8 && format_.channels == 1 && !choice_.twos_complement &&
-         choice_.lower_sideband != true;
+         choice_.lower_sideband != true && !choice_.band_edge;
 }
 
 void VdifExtension::mark_verbatim(std::span<std::byte> frame) {
   std::memcpy(&frame[VdifHeader::kLegacyBytes], kVerbatim.data(), sizeof kVerbatim);
+}
+
+void VdifExtension::state_rate(std::span<std::byte> frame, std::uint64_t values_per_s) {
+  const bool in_mhz = values_per_s % 2'000'000 == 0;
+  const std::uint64_t unit = in_mhz ? 2'000'000 : 2000;
+  if (values_per_s % unit != 0 || values_per_s / unit >= 1 << 23) return;
+  const std::array<std::uint32_t, 4> words = {
+      kVlba << 24 | std::uint32_t{in_mhz} << 23 | static_cast<std::uint32_t>(values_per_s / unit), 0xACABFEED, 0,
+      1 << 16};
+  std::memcpy(&frame[VdifHeader::kLegacyBytes], words.data(), sizeof words);
 }
 
 std::string VdifExtension::advice() const {

@@ -18,6 +18,8 @@ class VdifExtension {
   // A dump says so if its feed has the value -128, which any other frame's code 0 never becomes.
   bool is_verbatim() const;
   static void mark_verbatim(std::span<std::byte> frame);
+  // Of an upper sideband, with so many values in a second. It writes nothing unless that is a whole number of kHz.
+  static void state_rate(std::span<std::byte> frame, std::uint64_t values_per_s);
 
  private:
   std::uint32_t version() const { return words_[0] >> 24; }

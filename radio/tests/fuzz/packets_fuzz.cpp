@@ -46,7 +46,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const SequencerOptions sequence{
       .bytes_per_s = kSecondBytes, .end = draw.ConsumeBool() ? kFar : 4800, .hold = 4s, .max_gap = 2s};
   Round next = draw.ConsumeIntegralInRange(0, 3);
-  Receiver receiver({kRoundBytes, next, sequence, {.senders = {IpAddress()}}}, draw_format(draw, spead));
+  Receiver receiver({kRoundBytes, next, sequence, {.senders = {IpAddress().next()}}}, draw_format(draw, spead));
   Backlog& backlog = receiver.backlog();
   Time now{};
   double most_bytes = 3 * kSecondBytes;
@@ -54,9 +54,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const Duration pause = draw.ConsumeIntegral<std::uint8_t>() * 10ms;
     receiver.sequencer().advance(now += pause);
     const std::vector<std::byte> packet = draw_packet(draw, spead);
-    receiver.take({packet, now});
+    receiver.take({packet, now, IpAddress().next()});
     for (const LinkLayer layer : {LinkLayer::ethernet, LinkLayer::cooked, LinkLayer::cooked_2, LinkLayer::none}) {
-      if (const auto inner = datagram_in(layer, packet, receiver.tally())) receiver.take({inner->payload, now});
+      if (const auto inner = datagram_in(layer, packet, receiver.tally()))
+        receiver.take({inner->payload, now, IpAddress().next()});
     }
     // A byte of a packet is at most 8 of the feed, and a packet may overtake 64 others. A jump takes four at least.
     most_bytes += 1.01 * kSecondBytes * to_seconds(pause) + 65 * 8 * packet.size() +

@@ -32,9 +32,10 @@ struct Packets : testing::Test {
   static constexpr Position kBytes = 256;
 
   void start(Round from = 0, const Declaration& stream = {.station = 0}, bool live = true) {
-    const VdifOptions vdif{.sample_rate = 1000 * kBytes, .start = k2020};
+    const VdifOptions vdif{
+        .choice = {.trusts_coding = true}, .sample_rate = 1000 * kBytes, .start = k2020, .trusts_rate = true};
     const SequencerOptions sequence{.bytes_per_s = 1000 * kBytes};
-    receiver.emplace(ReceiverOptions{kBytes, first = from, sequence, stream, live},
+    receiver.emplace(ReceiverOptions{kBytes, first = from, sequence, stream, live, awaits_a_rival},
                      std::make_unique<VdifDepacketiser>(vdif));
     if (live) wait(0ms);
   }
@@ -71,6 +72,7 @@ struct Packets : testing::Test {
   }
 
   Round first = 0;
+  bool awaits_a_rival = false;
   Time now = 1h;
   IpAddress sender = host(1);
   UdpAddress address = {host(100), 7148};
@@ -423,6 +425,54 @@ TEST_F(Packets, OfTwoStreamsFromOneSenderNeitherIsTakenHoweverTheyTakeTurns) {
   }
 }
 
+TEST_F(Packets, NorIsTheOneThatLeadsWhenTheReceiverStarts) {
+  awaits_a_rival = true;
+  for (const Position lead : {1, 10, 100, 400}) {
+    start();
+    for (Position number = 0; number < 3000; ++number) {
+      wait(1ms), send(number, 1);
+      if (number >= lead) send(number - lead, 2);
+    }
+    EXPECT_EQ(tally().taken, 0) << lead;
+  }
+  start(), stream(0, 502);
+  EXPECT_EQ(ready(), 502);
+}
+
+TEST_F(Packets, AHostThatJoinsAFlowingStreamIsLeftOutBesideItAndInItsSilence) {
+  stream(0, 1000);
+  for (Position number = 1000; number < 3000; ++number) {
+    wait(1ms), sender = host(2), send(number, 111), sender = host(1);
+    if (number < 2000) send(number);
+  }
+  EXPECT_THAT(tally().complaint, testing::HasSubstr("--sender 10.0.0.2"));
+  stream(3000, 4000);
+  EXPECT_EQ(ready(), 4000);
+  EXPECT_EQ(flagged().size(), 1000);
+}
+
+TEST_F(Packets, UnlessItIsNamedOrHasShownItselfAnotherPath) {
+  for (const Declaration& declared : {Declaration{{host(1), host(2)}}, Declaration{{IpAddress()}, 0}}) {
+    sender = host(1), start(0, declared), stream(0, 1000), sender = host(2), stream(1000, 2000);
+    EXPECT_EQ(tally().taken, 2000);
+  }
+  for (const Position lead : {-20, 0, 20}) {
+    sender = host(1), start(), stream(0, 1000);
+    for (Position number = 1000; number < 3000; ++number) {
+      wait(1ms), sender = host(2), send(number + lead), sender = host(1);
+      if (number < 1100) send(number);
+    }
+    EXPECT_EQ(tally().taken, 3000 + lead) << lead;
+  }
+}
+
+TEST_F(Packets, AHostWhoseClockIsWrongDoesNotBarTheAntennaByComingFirst) {
+  for (const Position first_stamp : {0, 900'000}) {
+    start(10'000), sender = host(2), stream(first_stamp, first_stamp + 2000), sender = host(1), stream(12'000, 13'000);
+    EXPECT_EQ(tally().taken, 1000) << first_stamp;
+  }
+}
+
 TEST_F(Packets, AStepBackCostsNoneThatFollowItWhetherTheStreamGoesOnOrEnds) {
   for (const Position step : {30, 100, 1000, 2000}) {
     for (const Position end : {3010, 6000}) {
@@ -434,27 +484,6 @@ TEST_F(Packets, AStepBackCostsNoneThatFollowItWhetherTheStreamGoesOnOrEnds) {
       EXPECT_EQ(ready(), end) << step;
       EXPECT_THAT(flagged(), ElementsAre()) << step;
     }
-  }
-}
-
-TEST_F(Packets, ASecondThatCountsOnCostsNoneOfTheNextUnlessThatDoesSoToo) {
-  for (const bool live : {true, false}) {
-    start(0, {.station = 0}, live), stream(0, 2000);
-    VdifHeader header = VdifHeader::at(k2020 + 1);
-    header.format.parts = 1;
-    const auto count_on = [&] {
-      for (Position number = 1000; number < 2000; ++number) {
-        const Buffer packet = make_vdif_packet(header, 2000 * kBytes, number * kBytes, std::vector<std::byte>(kBytes));
-        receiver->take({packet.view(), now, sender, address});
-      }
-      ++header.seconds;
-    };
-    count_on(), stream(2000, 3001);
-    EXPECT_EQ(tally().taken, 3001);
-    if (!live) continue;
-    ++header.seconds, stream(3001, 4000);
-    for (Position second = 4; second < 12; ++second) count_on(), stream(1000 * second, 1000 * (second + 1));
-    EXPECT_EQ(tally().taken, 4000);
   }
 }
 

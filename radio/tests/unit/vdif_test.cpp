@@ -93,8 +93,10 @@ TEST(Vdif, SamplesAreOffsetBinaryFromTheLowBitsUp) {
 TEST(Vdif, AStreamOfOneChannelGivesWhatThatChannelGivesAmongTwo) {
   for (const std::uint32_t bits : {4, 8}) {
     for (int variant = 0; variant < 8; ++variant) {
-      const VdifChoice choice{
-          .twos_complement = (variant & 1) != 0, .symmetric = (variant & 2) != 0, .lower_sideband = (variant & 4) != 0};
+      const VdifChoice choice{.twos_complement = (variant & 1) != 0,
+                              .symmetric = (variant & 2) != 0,
+                              .lower_sideband = (variant & 4) != 0,
+                              .trusts_coding = true};
       Frame one{.bits = bits, .complex = true, .payload = {}};
       Frame two{.bits = bits, .complex = true, .log_channels = 1, .payload = {}};
       for (int i = 0; i < 1000; ++i) {  // Every byte, among enough middling ones that it is not clipped.
@@ -112,22 +114,90 @@ TEST(Vdif, AStreamOfOneChannelGivesWhatThatChannelGivesAmongTwo) {
   }
 }
 
-TEST(Vdif, FourBitsHaveNoOffsetUnderEitherConventionAndTheWrongOneIsPointedOut) {
-  const auto advice = [](char two_codes, VdifChoice choice) {
-    std::int64_t sum = 0;
-    VdifConverter converter({.choice = choice, .sample_rate = 1 << 17}, [&](ByteView out) {
-      for (const std::byte byte : out) sum += static_cast<std::int8_t>(byte);
-    });
-    converter.push(Buffer(Frame{.bits = 4, .payload = std::string(1 << 16, two_codes)}.bytes()).view());
-    converter.pause();
-    EXPECT_EQ(sum == 0, converter.advice().empty());
-    return converter.advice();
+// Frames of 1,000 bytes, whose values are `draw`n in steps from the code `zero`.
+std::string sampled(std::uint32_t bits, double zero, bool twos_complement, const std::function<double()>& draw) {
+  std::string bytes;
+  for (std::uint32_t number = 0; number < 100; ++number) {
+    Frame frame{.number = number, .bits = bits, .payload = std::string(1000, 0)};
+    for (std::uint32_t bit = 0; bit < 8000; bit += bits) {
+      const long code = std::clamp(std::lround(draw() + zero), 0L, (1L << bits) - 1);
+      char& byte = frame.payload[bit / 8];
+      byte = static_cast<char>(byte | (code ^ (twos_complement ? 1 << (bits - 1) : 0)) << bit % 8);
+    }
+    bytes += frame.bytes();
+  }
+  return bytes;
+}
+
+// The refusal, which must come before any value is given, or else nothing.
+std::string objection_to(const std::string& bytes, VdifChoice choice, double* mean = nullptr) {
+  double sum = 0;
+  double count = 0;
+  VdifConverter converter({.choice = choice, .sample_rate = 200'000, .round_bytes = 1000}, [&](ByteView out) {
+    for (const std::byte byte : out) sum += static_cast<std::int8_t>(byte), ++count;
+  });
+  try {
+    converter.push(Buffer(bytes).view());
+    converter.finish();
+  } catch (const BadInput& error) {
+    EXPECT_EQ(count, 0);
+    return error.what();
+  }
+  if (mean != nullptr) *mean = sum / count;
+  return {};
+}
+
+std::function<double()> noise_of(double rms) {
+  return [random = std::mt19937(), noise = std::normal_distribution(0.0, rms)]() mutable { return noise(random); };
+}
+
+TEST(Vdif, FourBitsHaveNoOffsetUnderEitherConventionAndTheWrongOneIsRefused) {
+  for (const bool symmetric : {false, true}) {
+    for (const bool twos : {false, true}) {
+      const std::string bytes = sampled(4, symmetric ? 7.5 : 8, twos, noise_of(2.7));
+      double mean = 9;
+      EXPECT_EQ(objection_to(bytes, {.twos_complement = twos, .symmetric = symmetric}, &mean), "");
+      EXPECT_NEAR(mean, 0, 0.2);
+      EXPECT_THAT(objection_to(bytes, {.twos_complement = twos, .symmetric = !symmetric}),
+                  testing::HasSubstr(symmetric ? "give --symmetric" : "leave out --symmetric"));
+      EXPECT_EQ(objection_to(bytes, {.twos_complement = twos, .symmetric = !symmetric, .trusts_coding = true}), "");
+    }
+  }
+}
+
+TEST(Vdif, TheWrongSignBitIsRefusedAtAnyUsualLevel) {
+  for (const auto& [bits, rms] : {std::pair{8U, 2.0}, {8, 16}, {8, 34}, {8, 50}, {4, 1.5}, {4, 2.7}}) {
+    for (const bool twos : {false, true}) {
+      const std::string bytes = sampled(bits, 1 << (bits - 1), twos, noise_of(rms));
+      EXPECT_EQ(objection_to(bytes, {.twos_complement = twos}), "");
+      EXPECT_THAT(objection_to(bytes, {.twos_complement = !twos}),
+                  testing::HasSubstr(twos ? "give --twos-complement" : "leave out --twos-complement"))
+          << bits << " " << rms;
+    }
+  }
+}
+
+TEST(Vdif, ClippedNoiseAStrongToneAndAMutedDigitiserAreNoWrongCoding) {
+  for (const std::uint32_t bits : {4, 8}) {
+    const double zero = 1 << (bits - 1);
+    for (const double level : {0.0, 0.6, 0.9, 1.0, 1.3, 5.0, 100.0}) {
+      EXPECT_EQ(objection_to(sampled(bits, zero, false, noise_of(1e-9 + level * zero)), {}), "")
+          << bits << " " << level;
+      const auto tone = [&, phase = 0.0]() mutable { return level * zero * std::sin(phase += 0.731); };
+      EXPECT_EQ(objection_to(sampled(bits, zero, false, tone), {}), "") << bits << " " << level;
+    }
+  }
+}
+
+TEST(Vdif, ComplexSamplesWithZeroAtTheBandsEdgeAreMovedToItsMiddle) {
+  const auto frame = [](std::uint32_t number) {  // Three samples of a tone at zero frequency.
+    return Frame{.number = number, .complex = true, .log_channels = 2, .payload = std::string(24, '\x85')};
   };
-  EXPECT_EQ(advice('\x97', {}), "");
-  EXPECT_EQ(advice('\x1F', {.twos_complement = true}), "");
-  EXPECT_EQ(advice('\x87', {.symmetric = true}), "");
-  EXPECT_THAT(advice('\x87', {}), testing::HasSubstr("give --symmetric"));
-  EXPECT_THAT(advice('\x97', {.symmetric = true}), testing::HasSubstr("leave out --symmetric"));
+  VdifOptions options{.choice = {.band_edge = true}, .sample_rate = 30, .round_bytes = 6};
+  EXPECT_THAT(convert(stream({frame(0), frame(1)}), options), ElementsAre(5, 5, -5, -5, 5, 5, -5, -5, 5, 5, -5, -5));
+  options.choice.lower_sideband = true;
+  EXPECT_THAT(convert(stream({frame(0)}), options), ElementsAre(5, -5, -5, 5, 5, -5));
+  EXPECT_THAT([&] { decoded({}, options); }, refusal("leave out --band-edge"));
 }
 
 TEST(Vdif, OtherFilesAreToldThatTheyAreNotVdif) {
@@ -156,7 +226,8 @@ TEST(Vdif, OneThreadIsTaken) {
 }
 
 TEST(Vdif, InvalidAndMissingFramesAreFlagged) {
-  EXPECT_THAT(rounds({{1}, {.number = 2, .invalid = true}, {1, 1}, {.number = 2, .seconds = 1, .invalid = true}}),
+  EXPECT_THAT(rounds({{1}, {.number = 2, .invalid = true}, {1, 1}, {.number = 2, .seconds = 1, .invalid = true}},
+                     {.trusts_rate = true}),
               ElementsAre(kFlag, 1, kFlag, kFlag, kFlag, 1, kFlag));
   EXPECT_THAT(rounds({{0}, {.number = 99999, .seconds = 5555, .invalid = true, .bits = 7}, {2}}),
               ElementsAre(0, kFlag, 2));
@@ -222,9 +293,20 @@ TEST(Vdif, AGapNearTheEndIsLeftToTheNextFile) {
   EXPECT_THAT([&] { feed({{0, 100}, {101, 198}, {199, 200}}); }, is_left_open);
   EXPECT_EQ(feed({{0, 198}, {199, 200}}, 200), 200);
   EXPECT_EQ(feed({{0, 198}, {199, 200}}, {}, 200), 200);
-  EXPECT_EQ(feed({{0, 180}, {181, 200}}), 200);
+  EXPECT_EQ(feed({{0, 130}, {131, 200}}), 200);
+  EXPECT_THAT([&] { feed({{0, 140}, {141, 200}}); }, refusal("ends within round 140,"));
   EXPECT_THAT([&] { feed({{0, 50}, {51, 70}, {50, 51}, {70, 180}, {181, 200}}); }, refusal("ends within round 180,"));
-  for (const Round damaged : {1000, 9000}) EXPECT_EQ(feed({{0, 197}, {damaged, damaged + 1}, {198, 200}}), 200);
+  for (const Round damaged : {1000, 9000}) EXPECT_EQ(feed({{0, 197}, {damaged, damaged + 1}, {198, 200}}, 200), 200);
+}
+
+TEST(Vdif, ALastFrameAfterAGapIsLoggedOnlyIfTheUserEndsTheStreamThere) {
+  const auto feed = [](std::optional<Round> until) {
+    return rounds(at_100_a_second({{0, 150}, {175, 176}}), {.sample_rate = 800, .until = until, .vouches_below = 999});
+  };
+  for (const std::optional<Round> until : {std::optional<Round>(), {200}})
+    EXPECT_THAT([&] { feed(until); }, AllOf(refusal("--until 176"), refusal("--until 150")));
+  EXPECT_EQ(feed(176).back(), 5);
+  EXPECT_EQ(feed(150).size(), 150);
 }
 
 TEST(Vdif, ADamagedStampNearTheEndIsLeftOutIfAnyFrameFollowsIt) {
@@ -306,7 +388,8 @@ TEST(Vdif, DamageIsReportedWithItsByteOffset) {
       },
       refusal("offset 80: its length, station or kind"));
   EXPECT_THAT([] { rounds({{0}, {.payload = ""}}); }, refusal("offset 40: its length"));
-  EXPECT_THAT([] { rounds({{0}, {4}}); }, refusal("offset 40: it is frame 4"));
+  EXPECT_THAT([] { rounds({{0}, {40}}); }, refusal("offset 40: it is frame 40"));
+  EXPECT_THAT([] { rounds({{0}, {4}}); }, refusal("offset 0: its frame numbers go on beyond 32"));
   EXPECT_THAT([] { rounds({{0}, {1, 1000}}); }, refusal("offset 40: its time"));
   EXPECT_THAT([] { rounds({{0, 1000}, {1, 0}}); }, refusal("offset 40: its time"));
   EXPECT_THAT(
@@ -367,7 +450,7 @@ TEST(Vdif, ButNotPastAChangeThatLastsOrARateThatIsTooLow) {
     const std::string offset = "offset " + std::to_string(96 * from);
     EXPECT_THAT([&] { convert(stream(later), {.sample_rate = 640}); }, refusal(offset + ": its time"));
     EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 640}); }, refusal(offset + ": its length, station"));
-    EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 576}); }, refusal("it is frame 9"));
+    EXPECT_THAT([&] { convert(stream(other), {.sample_rate = 576}); }, refusal("go on beyond 576"));
   }
 }
 
@@ -455,7 +538,8 @@ TEST(Vdif, SamplesOfSixteenBitsAreRefusedAsWhatTheyAre) {
 }
 
 TEST(Vdif, TheRateInAnExtendedHeaderIsTakenOrMustBeTheOneGiven) {
-  const auto in = [](std::uint32_t version, std::uint32_t rate, bool complex, const VdifOptions& options) {
+  const auto in = [](std::uint32_t version, std::uint32_t rate, bool complex, VdifOptions options) {
+    options.trusts_rate = true;
     const Frame first{.complex = complex, .extended = {version << 24 | rate, 0xACABFEED, 0, 1 << 16}};
     Frame second = first;
     second.seconds = 1;

@@ -3,7 +3,6 @@
 late, and so begins the second file. That is given alone if the first succeeded, and otherwise after the first. Nothing
 may be flagged. With --control it comes 3 too late."""
 # Bug: 1962
-# Open: always
 # Cases: vdif
 import sys
 

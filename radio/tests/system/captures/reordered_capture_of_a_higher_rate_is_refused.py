@@ -2,7 +2,6 @@
 """A capture of six seconds has 126 frames in each, and the feed is said to have 125. Its packets took two paths, so
 that each pair has changed places. It must not be logged stretched, with exit code 0. With --control none has."""
 # Bug: 2243
-# Open: always
 import sys
 
 from radio_support.packets import pcap

@@ -4,7 +4,6 @@
 A stream has 125 frames in each second, and the feed 128. It was captured as it was replayed at full speed. It must be
 refused within three seconds. With --control it has half the rate."""
 # Bug: 1926
-# Open: always
 import sys
 
 from radio_support.packets import pcap

@@ -38,7 +38,8 @@ with Lab() as c:
         run.wait(60)
     c.kill("run")
     time.sleep(RETAINED / RATE + 5)
-    end = c.saved()
+    end = c.saved()  # The links' delays let that run ahead of the feed.
+    end -= RATE - len(c("read", "--feed", "dish", "--from", end - RATE, "--to", end).stdout) // F
     span = ["--from", end - RATE, "--to", end]
     night = c("read", "--feed", "dish", *span).stdout
     need(5 in night, "nothing was recorded")

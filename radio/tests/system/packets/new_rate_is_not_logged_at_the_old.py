@@ -2,7 +2,6 @@
 """After two seconds a live digitiser is set to twice its sample rate, or in `half` to half of it. Its headers state no
 rate. None of the new samples may be logged as if they were of the old. With --control it falls silent instead."""
 # Bug: 1960
-# Open: always
 # Cases: half
 import socket
 import sys

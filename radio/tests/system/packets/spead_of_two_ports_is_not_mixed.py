@@ -25,7 +25,7 @@ def heap(n, value, digitiser):
 with Lab() as c:
     night = capture(c.root / "night.pcap", [(n / RATE, 7148 + stream, heap(n, stream, 2 * (stream == 2 and "CONTROL" in os.environ)))
                                            for n in range(TOTAL) for stream in (1, 2) if stream == 2 or n % 50 != 25]); c.run()
-    done = log_capture(c, "--to 239.10.0.1:7149", "receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F)
+    done = log_capture(c, "--to 239.10.0.1:7149", "receive", "dish", "--pcap", night, "--format", "spead", "--first-sample", 0, "--sample-rate", RATE * F, "--until", TOTAL)
     firsts = ok(c("read", "--feed", "dish"), "read")[::F]
     print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {firsts.count(1)} rounds are of one stream, {firsts.count(2)} of the other, {firsts.count(FLAG)} flags")
     sys.exit(int(firsts != bytes(128 if n % 50 == 25 else 1 for n in range(TOTAL))))

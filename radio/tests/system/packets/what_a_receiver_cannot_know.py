@@ -2,7 +2,7 @@
 """Shows each limit of journal/observatory/what-a-receiver-cannot-know.md, and that it costs no more than is said
 there. It prints the feed as runs of equal rounds; 128 is a flag."""
 # Bug: 839
-# Cases: ahead_of_utc, stranger, rival, death, cut_off, last_frame
+# Cases: ahead_of_utc, lone_stranger, rival_from_the_start, death, cut_off
 import itertools
 import signal
 import socket
@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-from support.lab import SECONDS, START, Lab, T, design, feed_status, need, ok, until, vdif
+from support.lab import SECONDS, Lab, T, design, feed_status, need, ok, until, vdif
 
 RATE, SIZE, FLAGGED = 50, 2048, 128
 
@@ -62,19 +62,22 @@ def ahead_of_utc():
     assert seconds(8) == [1] + [FLAGGED] * 6 + [1]
 
 
-def stranger():
-    receive()
+def lone_stranger():
+    first = receive()
     send({11: packets(0, 1, 1)})
+    seconds(1)
+    first.terminate()
+    first.wait()
+    receive()
     send({12: packets(1, 2, 2)})
     assert seconds(2) == [1, 2]
 
 
-def rival():
+def rival_from_the_start():
     receive()
-    send({11: packets(0, 1, 1)})
-    send({11: packets(1, 2, 1), 12: packets(1, 2, 2)})
-    send({11: packets(2, 4, 1)})
-    assert seconds(4) == [1, FLAGGED, 1, 1]
+    send({11: packets(0, 1, 1), 12: packets(0, 1, 2)})
+    send({11: packets(1, 3, 1)})
+    assert seconds(3) == [FLAGGED, 1, 1]
 
 
 def death():
@@ -99,12 +102,6 @@ def cut_off():
         send({12: packets(second, second + 1, 2)}, 7149)
     first.send_signal(signal.SIGCONT)
     assert seconds(1) == [FLAGGED]
-
-
-def last_frame():
-    last = packets(1, 2, 2)[RATE // 2]
-    ok(c("feed", "ant0", "--vdif", "--start", START, "--until", 2 * RATE, input=b"".join(packets(0, 1, 1)) + last))
-    assert seconds(2) == [1, 2]
 
 
 with Lab() as c:

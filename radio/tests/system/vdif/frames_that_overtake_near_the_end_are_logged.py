@@ -12,7 +12,7 @@ ORDER = [*range(LOST - 5), LOST + 1, *range(LOST - 5, LOST), *range(LOST + 2, CO
 
 with Lab() as c:
     c.run()
-    done = c("feed", "dish", "--vdif", "--start", START, "--sample-rate", RATE * F // 2,
+    done = c("feed", "dish", "--vdif", "--start", START, "--sample-rate", RATE * F // 2, "--until", COUNT,
              input=b"".join(vdif(number, RATE, b"\x05" * F) for number in ORDER))
     logged = ok(c("read", "--feed", "dish")).count(5) // F
     print(f"exit {done.returncode}; {logged} of {len(ORDER)} frames are logged;", said(done))

@@ -21,6 +21,6 @@ with Lab() as c:
     else:
         done = c("feed", "dish", "--vdif", *OPTIONS, input=b"".join(frames))
     logged = ok(c("read", "--feed", "dish"))
-    assert logged.count(6) <= 2 * NEW * F, f"{logged.count(6) // F} frames of the new rate are logged"
+    assert 6 not in logged, f"{logged.count(6) // F} frames of the new rate are logged"
     assert done.returncode == 2 and f"start again after {NEW * F // 2} samples" in said(done), said(done)
     assert logged.startswith(b"\x05" * F * 3 * RATE)

@@ -1,0 +1,43 @@
+# Frame numbers prove a rate, and a stream keeps to its hosts
+
+## The rate
+
+`VdifRateCheck` judged a rate by the lengths of seconds, their widest gaps, the pauses after them and the times that they took. Each fix of one twin broke the other
+([1926](../bugs/1926-wrong-rate-passes-for-good.md), [2064](../bugs/2064-recording-without-each-seconds-end-is-refused.md)), and since packets were logged as they came, a change of rate cost two seconds of wrong answers ([1960](../bugs/1960-first-seconds-of-a-new-rate-are-logged.md)).
+
+`RateProof` uses the numbers alone, and frames wait for its verdict in the order in which they came. Both the converter and the quarantine are therefore plain delays, and all after them sees what it saw before.
+The sequencer's clock is held back to the oldest packet that waits, or it would give up a gap whose packet lies in the queue.
+
+The question was what to do with seconds that end early. The chances below are worked out, for independent loss of one packet in a hundred, and a night of 40,000 s on 1,024 streams.
+
+| rule | true seconds refused | wrong answers |
+|---|---|---|
+| A second needs both its neighbours exact. | Two short ones in a row come once in 10,000 s: 4,000 times a night. | One odd second between exact ones. |
+| Three in a row that end at the same number are refused. | Once in a million seconds: 40 times a night. | Two. |
+| **Chosen:** any later exact second proves them, within 8 s. Two that agree are refused at once only if they count on, or lack more than 8 frames or a tenth. | Eight in a row: never. With one packet in five lost, about once in 400,000 s. | A rate that falls by a few frames and is back within 8 s, or by any amount for one second. |
+
+Loss can make a second of a slightly higher rate look exact, but never one of a lower. So after a refusal it takes three exact seconds to be believed again.
+
+A stream that ends, or is silent for 0.5 s, shows no end of its last second. To refuse that would lose up to a second at every outage, so it is taken, unless an earlier second speaks against the rate. The evidence is kept, so a sender of bursts at a wrong rate is refused from its second burst on.
+
+**Cost.** A second of latency and of memory for a stream whose headers state no rate. `digitise` now writes EDV 3, so rehearsals have neither. A stated rate is still held against the numbers, with a tenth of slack, since headers can be wrong too.
+
+## The coding
+
+Read with the wrong sign bit, noise has most of its values in the outer half of the range. So has clipped noise, but in the outermost codes, which are therefore not counted. A pure tone has at most twice as many outside as inside, so the limit is 2.5 times.
+That sees 8 bits up to an rms of about 58. With 2 bits the wrong coding looks like a high gain, and is not judged.
+
+A muted digitiser shows neither coding, so the check goes on until it has seen noise. After that it stops, so no signal later in the night can have a stream refused.
+
+## Whose packets
+
+`--station` alone took any host. A stranger in the antenna's silence was logged as the antenna, and one beside it had both flagged.
+
+| rule | why not |
+|---|---|
+| Demand `--sender`. | It ends both, and breaks every documented command. |
+| Keep to the first packet's host. | A stray, or a host with a wrong clock, would bar the antenna. Of two that are both sending, the first would be a guess. |
+| **Chosen:** keep to the hosts of the first half second that the feed can use and nothing contradicts. Add a host once it has brought a datagram that one of those brought too. | |
+
+A digitiser that changes its address is now refused by name, like the stranger that it cannot be told from. [Two cases](what-a-receiver-cannot-know.md) still need `--sender`, since a receiver that has just started has nothing to keep to.
+If a stranger is the first, it now also keeps the antenna out, where before both were flagged.
