@@ -60,6 +60,12 @@ class Judge:
 
     def sent(self, run, log, t): return max([end for call in self.each("feed", run) if call.log == log for at, end in call.sent if at < t], default=0)
 
+    def may_be_hidden(self, run, call, log, end):
+        """Whether a fault may have kept a status from counting a log up to there: it names a problem, the input had been sent, and the rounds were confirmed later."""
+        lead = 0 if log in run.feeds else sum(link["delay"] for link in run.graph.get("link", []))
+        sent = max([self.sent(run.run, feed, call.end) for feed in ([log] if log in run.feeds else run.feeds)], default=0)
+        return bool(call.out["problems"] and self.during(call, grace=0)) and end <= min(sent + lead, self.confirmed(run.run, log, math.inf))
+
     # The right bytes
 
     def block(self, stream, size, index): return truth.sums(truth.frames(stream, index * 256, index * 256 + 256, size), size)
@@ -229,7 +235,7 @@ class Judge:
                 retains = [s.retain for s in submits[max(settled, default=0):] if s.retain]
                 for log in logs(status).values():
                     if retains: may_trim[log.name] = max(may_trim[log.name], self.confirmed(run.run, log.name, call.end + .001) - min(retains))
-                    if not run.of: self.check("retains", log.first <= max(0, may_trim[log.name]), lambda: f"{say(call)}: {log.name} starts at {log.first} of {log.count}, retaining {retains}")
+                    if not run.of: self.check("retains", log.first <= max(0, may_trim[log.name]) or bool(retains) and self.may_be_hidden(run, call, log.name, log.first + min(retains)), lambda: f"{say(call)}: {log.name} starts at {log.first} of {log.count}, retaining {retains}")
                 if previous and previous.end < call.t and previous.out["rewinds"] == status.rewinds and not previous.out["problems"] and not status.problems and status.state == "running" and not from_folder:
                     early, late = ({node["name"]: node["round"] for node in each["nodes"]} for each in (previous.out, status))
                     for link in (link for link in run.graph.get("link", []) if late[link["to"]] > rewound[link["to"]]):  # Else it is a mark from before a rewind.

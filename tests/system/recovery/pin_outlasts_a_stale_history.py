@@ -21,8 +21,11 @@ with Lab() as c:
     rest = [m for m in c.machines if m not in rack]
     for m in rack: c.sig(m, signal.SIGKILL)  # one rack loses power, and the other goes on
     for m in rack: c.kill(m)
-    a = c.saved() + 5000; span = ["--from", a, "--to", a + 1000]; need(a < N - 20000, "too slow")
-    r = c("submit", c.graph) if os.environ.get("MODE") == "retain" else c("pin", *span, "--name", "burst")
+    # The graph races to catch up, so a span counts only if it was still whole when the order took effect.
+    r = c("submit", c.graph) if os.environ.get("MODE") == "retain" else None
+    while True:
+        a = until(c.saved) + 5000; span = ["--from", a, "--to", a + 1000]; need(a < N - 20000, "too slow")
+        if os.environ.get("MODE") == "retain" or b"were trimmed" not in (r := c("pin", *span, "--name", "burst")).stderr: break
     need(r.returncode == 0 and until(lambda: c.saved() > a + 3000), r.stderr)
     read = lambda name: [c("read", "--run", name, *log, *span, timeout=30) for log in (["--feed", "dish"], ["out"])]
     before = [r.stdout for r in read("g")]; need(before[0] == data[a * F:(a + 1000) * F] and len(before[1]) == 1000 * F, "the span was not saved")
