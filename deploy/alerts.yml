@@ -17,9 +17,14 @@ groups:
         labels: {severity: critical}
         annotations: {summary: A run has failed}
 
+      # A range with one sample has no changes, so rare scrapes need the longer one.
       - alert: TidelockStalled
         expr: >
-          max by (job, run) (changes(tidelock_rounds_total[1m])) == 0 and max by (job, run) (tidelock_running) == 1
+          max by (job, run) (
+            changes(tidelock_rounds_total[1m]) and count_over_time(tidelock_rounds_total[1m]) > 1
+            or changes(tidelock_rounds_total[3m]) and count_over_time(tidelock_rounds_total[3m]) > 1
+          ) == 0
+          and max by (job, run) (tidelock_running) == 1
           unless max by (job, run) (tidelock_waiting) == 1
         for: 1m
         labels: {severity: critical}

@@ -34,12 +34,15 @@ void SyntheticFeed::find_end() {
   });
 }
 
-Round SyntheticFeed::allowed() const {
+Round SyntheticFeed::allowed() {
   const Plan& plan = view_.plan();
   // An archive's input is all to be logged, though no node is left to read it.
   if (plan.options.replay && plan.state == RunState::done) return std::min(end_, plan.options.rounds);
   if (plan.options.clock.rate > 0 && plan.origin_unix_ns == 0) view_.hurry();
-  return std::min(end_, plan.rounds_due(log_, read_, view_.loop().unix_time() - Duration(plan.origin_unix_ns)));
+  const Time now = view_.loop().now();
+  if (std::exchange(origin_unix_ns_, plan.origin_unix_ns) != plan.origin_unix_ns) origin_ = kNever;
+  origin_ = std::min(origin_, now - (view_.loop().unix_time() - Duration(plan.origin_unix_ns)));
+  return std::min(end_, plan.rounds_due(log_, read_, now - origin_));
 }
 
 void SyntheticFeed::send_more() {

@@ -16,7 +16,7 @@ class SyntheticFeed {
   Round end() const { return std::min(end_, view_.plan().options.rounds); }
   void find_end();
   void send_more();
-  Round allowed() const;
+  Round allowed();
 
   ClusterView& view_;
   LogId log_;
@@ -26,6 +26,8 @@ class SyntheticFeed {
   LogReader reader_;
   std::unique_ptr<FeedClient> client_;
   Round read_;
+  std::int64_t origin_unix_ns_ = 0;  // Of the schedule that it follows,
+  Time origin_ = kNever;             // and when that was, on a clock that is never set back.
   Ticker ticker_;
   Lifetime life_;
 };

@@ -68,6 +68,10 @@ int serve(const Options& options) {
   // Every machine's are in the cluster's record, which is one value in etcd.
   if (std::max({options.name.size(), options.rack.size(), options.advertise.size()}) > kLongestName)
     throw BadInput(fmt::format("--name, --rack and --advertise may have at most {} characters", kLongestName));
+  const std::optional<HostPort> with_port = HostPort::parse(options.advertise);
+  if (with_port && with_port->text() == options.advertise)
+    throw BadInput(
+        fmt::format("--advertise takes a host with no port, since that is --listen's; give {}", with_port->host));
   const ClusterKey key = ClusterKey::load(options.key_file);
   if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
   require_descriptors(kLeastDescriptors);
@@ -123,6 +127,16 @@ int serve(const Options& options) {
   });
   loop.after(3s, [&] {
     if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
+  });
+  int ticks_as_a_twin = 0;  // A predecessor that has died is marked as down within one.
+  const Ticker twins(loop, 5s, [&] {
+    const MachineId id = agent.map().find_machine(options.name);
+    const Machine* named = id != kNoMachine ? &agent.map().machines[id] : nullptr;
+    ticks_as_a_twin =
+        named != nullptr && named->up && named->incarnation != agent.incarnation() ? ticks_as_a_twin + 1 : 0;
+    if (ticks_as_a_twin == 2)
+      spdlog::error("the agent at {} has the name {}, so this one takes no part; give each its own --name",
+                    named->address, options.name);
   });
   shut_down = [&] {
     loop.after(kLongestShutdown, [&] { loop.stop(); });

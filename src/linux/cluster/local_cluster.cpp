@@ -130,10 +130,17 @@ void LocalCluster::start_etcd() {
       // It waits out an election at every start, and alone it cannot lose one to a short timeout.
       "--heartbeat-interval=10", "--election-timeout=50",
       // By default it keeps 100,000 writes in memory, and replays them at a start.
-      "--snapshot-count=1000", "--max-wals=2"};
+      "--snapshot-count=1000", "--max-wals=2",
+      // Under exactly its default of 2 GiB, etcd maps 10 GiB.
+      "--quota-backend-bytes=2200000000"};
+  // Settings in the environment are meant for some other etcd.
+  const auto inherits = [](std::string_view setting) {
+    return !setting.starts_with("ETCD_") || setting.starts_with("ETCD_UNSUPPORTED_ARCH=");
+  };
   try {
     // An etcd that was killed leaves its socket behind, and the next would take it to be in use.
-    start_service("etcd", {.argv = argv, .folder = sockets_}, [this] { unlink((sockets_ / kClientSocket).c_str()); });
+    start_service("etcd", {.argv = argv, .folder = sockets_, .inherits = inherits},
+                  [this] { unlink((sockets_ / kClientSocket).c_str()); });
   } catch (const Failure& error) {
     throw Failure(fmt::format("{}; on Debian, install it with `apt-get install etcd-server`", error.what()));
   }

@@ -28,16 +28,20 @@ struct GroupFiles {
   std::string_view controller;  // As /proc/self/cgroup names it.
   const char* mount;
   const char* limit;
-  const char* anonymous;  // In memory.stat. Cached files do not count, since they give way.
+  const char* anonymous;  // In memory.stat. Cached files do not count, since they give way,
+  const char* shared;     // but rings do.
 };
-constexpr GroupFiles kGroupVersions[] = {{"::", "sys/fs/cgroup", "memory.max", "anon"},
-                                         {":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss"}};
+constexpr GroupFiles kGroupVersions[] = {
+    {"::", "sys/fs/cgroup", "memory.max", "anon", "shmem"},
+    {":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss", "total_shmem"}};
 
 std::uint64_t room_in_group(const fs::path& mount, fs::path group, const GroupFiles& files) {
   std::uint64_t room = UINT64_MAX;
   for (;; group = group.parent_path()) {
     if (const auto limit = number_in(mount / group / files.limit)) {
-      const std::uint64_t used = number_in(mount / group / "memory.stat", files.anonymous).value_or(0);
+      const fs::path stat = mount / group / "memory.stat";
+      const std::uint64_t used =
+          number_in(stat, files.anonymous).value_or(0) + number_in(stat, files.shared).value_or(0);
       room = std::min(room, *limit - std::min(*limit, used));
     }
     if (group.empty()) return room;

@@ -27,6 +27,7 @@ struct ProcessOptions {
   std::filesystem::path folder;          // Its working directory; ours if not given.
   bool own_group = false;                // It leads a new process group, which is killed when it ends.
   bool cleans_up = false;                // It is ended by SIGTERM and not SIGKILL, since it has others to end first.
+  bool (*inherits)(std::string_view setting) = nullptr;  // Which of our NAME=value it gets, if not all.
 };
 
 struct ExitStatus {

@@ -88,6 +88,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelockStalled",run="west"}', value: 1}
 
+  - name: a stall is told, and only a stall, if scrapes are further apart than a minute
+    interval: 70s
+    input_series:
+      - {series: 'tidelock_running{job="tidelock",run="east"}', values: 1x20}
+      - {series: 'tidelock_running{job="tidelock",run="west"}', values: 1x20}
+      - {series: 'tidelock_rounds_total{job="tidelock",run="east"}', values: 0+1000x20}
+      - {series: 'tidelock_rounds_total{job="tidelock",run="west"}', values: 1000x20}
+    promql_expr_test:
+      - expr: *firing_by_run
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidelockStalled",run="west"}', value: 1}
+
   - name: a run that is kept after it failed is told for an hour, and again if it fails again
     interval: 1m
     input_series:

@@ -67,6 +67,8 @@ TEST(Limits, TheTightestControlGroupBoundsMemory) {
   root.put("sys/fs/cgroup/outer/memory.max", "5000\n");
   root.put("sys/fs/cgroup/outer/memory.stat", "anon 1000\nfile 4000\n");
   EXPECT_EQ(available_memory(root.path), 4000U);
+  root.put("sys/fs/cgroup/outer/memory.stat", "anon 1000\nfile 4000\nshmem 2500\n");
+  EXPECT_EQ(available_memory(root.path), 1500U);
 }
 
 TEST(Limits, AskingForTooMuchSaysWhatToDo) {
