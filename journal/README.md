@@ -7,6 +7,8 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 **Recovery**
 
 - [Only the cells that failed go back](recovery/confined-recovery.md), which replaced [Everyone rewinds; no link keeps a history](recovery/rewind-instead-of-history.md)
+- [Status goes by progress](recovery/status-by-progress.md)
+- [Failures travel as values](recovery/failures-as-values.md)
 - [Cut the graph where its links are empty](recovery/where-to-cut.md)
 - [Cuts at fixed rounds, and a start that waits for nobody downstream](recovery/cuts-at-fixed-rounds.md)
 - [Orphans get a cell of their own](recovery/several-cells.md)
@@ -247,7 +249,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [271: a command got no answer](bugs/271-pin-gets-no-answer.md)
 - [272: a trim was undone by a recovery](bugs/272-trim-undone.md)
 - [273: after a rewind, one slow card held a run up for good](bugs/273-slow-card-after-a-rewind.md)
-- [274: On a busy host a third copy is made more slowly than a fast run writes](bugs/274-repair-of-a-last-copy-is-throttled.md)
+- [274: On a busy host a third copy is made more slowly than a fast run writes](bugs/274-repair-of-a-last-copy-is-throttled.md) **(open)**
 - [276: `peak` and `saved` went back after `recover`](bugs/276-counts-go-back-after-a-recovery.md)
 - [277: With a thousand logs, mending kept an agent from all else](bugs/277-many-logs-keep-an-agent-busy.md)
 - [300: Two old disks ended a feed while the third machine was booting](bugs/300-two-old-disks-and-a-slow-boot.md)
@@ -867,13 +869,13 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2082: A disk that fills during a partition keeps a sound machine aside](bugs/2082-disk-fills-in-a-partition.md)
 - [2083: An orderly shutdown drops a plugin's fingerprints](bugs/2083-shutdown-drops-fingerprints.md)
 - [2084: A replay replaces saved rounds whose sound copy is only away](bugs/2084-replay-vouches-for-itself.md)
-- [2100: A sound head is set aside when the other members receive slowly](bugs/2100-sound-head-is-blamed-for-slow-members.md) **(open)**
+- [2100: A sound head is set aside when the other members receive slowly](bugs/2100-sound-head-is-blamed-for-slow-members.md)
 - [2200: A checkpoint's signal interrupts a stage's poll(), and other bytes are saved](bugs/2200-checkpoint-interrupts-a-stages-call.md)
 - [2201: A stage that throws when a thread cannot start still fails the run](bugs/2201-stage-that-throws-on-a-short-machine-fails-the-run.md)
 - [2202: A recording that is lengthened takes the room that another has claimed](bugs/2202-lengthened-recording-takes-anothers-room.md)
 - [2203: A replay's whole records replace saved rounds whose sound copy is only away](bugs/2203-replays-records-vouch-for-it.md) **(open)**
-- [2204: A guest stands on a machine that loses only large packets](bugs/2204-guest-stays-where-large-packets-are-lost.md) **(open)**
-- [2205: Trimming stops under a clean status if a machine loses only large packets](bugs/2205-trimming-stops-where-large-packets-are-lost.md) **(open)**
+- [2204: A guest stands on a machine that loses only large packets](bugs/2204-guest-stays-where-large-packets-are-lost.md)
+- [2205: Trimming stops under a clean status if a machine loses only large packets](bugs/2205-trimming-stops-where-large-packets-are-lost.md)
 - [2220: After any flag, a `missing` antenna is flagged as far as the furthest antenna](bugs/2220-missing-antenna-is-flagged-too-far.md)
 - [2221: After an earlier outage, two `operate` commands still wait for each other](bugs/2221-two-operators-wait-after-an-outage.md)
 - [2222: A drain gives up the spool of a stopped run](bugs/2222-drain-gives-up-a-stopped-runs-spool.md)
@@ -893,6 +895,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md) **(open)**
 - [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md)
 - [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
+- [2305: Status and orders wait for an epoch that never comes](bugs/2305-status-waits-for-an-epoch-that-never-comes.md)
+- [2517: An etcd with logins is never compacted](bugs/2517-etcd-with-logins-is-never-compacted.md)
+- [2540 to 2545: Six small faults of deployment](bugs/2540-six-faults-of-deployment.md)
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
 - [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)
 - [2510: An export to a URL writes a local folder](bugs/2510-export-to-a-url.md)

@@ -10,7 +10,7 @@
 
 **What failed.** To compare the round trips of pings. Under BBR the full paths had queues of only 6 ms, which a busy host's noise would drown. The round trips of reports cannot tell either: a head that coordinates among three is one end of them all.
 
-**Not done.** The slow members are not replaced, as before 1907. A member that is slow both ways makes the next seem slow too, so a slow head beside it stays.
+**Not done.** A member that is slow both ways makes the next seem slow too, so a slow head beside it stays.
 
 **Cost.** While a log waits, its members get a fortieth more traffic. A stall of the host during a trial puts off the blame of a slow head by 4 s.
 
@@ -18,4 +18,4 @@
 
 **Found by** a tester of the core's fixes.
 
-**Open.** `tests/system/failover/slow_members_give_way_to_idle_machines.py` shows a gap that is left.
+**Later.** By [the rule for standstills](../recovery/status-by-progress.md), a log that falls behind for ten seconds names its slow member, which leaves it if another machine is free. `tests/system/failover/slow_members_give_way_to_idle_machines.py` tests that.

@@ -6,8 +6,8 @@
 
 **Cause.** It is what the fix of [1908](1908-outputs-head-that-loses-large-packets-stays.md) leaves. Large pings go only where a trunk is silent or a head lacks its quorum. A pump that cannot fetch committed input is neither.
 
+**Fix.** By [the rule for standstills](../recovery/status-by-progress.md), a graph that has its input and does not move is a problem, and its last node's machine sends large pings.
+
 **Test.** `tests/system/failover/guest_leaves_a_machine_that_loses_large_packets.py`.
 
 **Found by** a tester of the core.
-
-**Open.**

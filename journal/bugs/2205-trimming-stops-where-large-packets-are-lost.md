@@ -6,8 +6,8 @@
 
 **Cause.** By the code, the node's snapshots reach no other machine, so no cut becomes safe. The fix of [1908](1908-outputs-head-that-loses-large-packets-stays.md) sends large pings only for silent trunks and logs that stand, and a snapshot's source gets small ones.
 
+**Fix.** By [the rule for standstills](../recovery/status-by-progress.md), a cut that has been taken and does not become safe is a problem, and the machine whose snapshot has the fewest copies sends large pings.
+
 **Test.** `tests/system/failover/checkpoints_go_on_where_large_packets_are_lost.py`.
 
 **Found by** a tester of the core.
-
-**Open.**

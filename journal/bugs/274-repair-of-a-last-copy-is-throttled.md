@@ -14,6 +14,10 @@ So the throttle cannot make a repair last longer than the run took to write thos
 **Cost.** A live run may fall behind while a last copy is being doubled. While a third is made, a mirror may cost two of its machines twice its usual traffic.
 
 **Tests.** `Repair.IsThrottledUnlessOnlyOneCopyIsLeft`, and `tests/sim/logs/third_copy_test.cpp`. Both count the fetches that pass the throttle; neither times a repair on a busy host.
-`tests/system/logs/third_copy_keeps_up_with_a_fast_run.py` runs seed 358583 of `giants`, which showed the bug at a load of 295. It needs 36 GB, runs only when asked, and **has not been run with this fix**.
+`tests/system/logs/third_copy_keeps_up_with_a_fast_run.py` runs seed 358583 of `giants`, which showed the bug at a load of 295. It needs 36 GB, and runs only when asked.
+It was run once with the fix, at 0327ea23, on three cores of a host with a load of up to 137, and **failed**. The repair itself kept pace: it copied 178 rounds while the run wrote about 200, and status was clean 98 s after the machine's return.
+But first another of the three machines was left out of the feed for 30 s for its slow disk, which is what made those 178 rounds. The rest and the repair together outlast the checker's deadline.
 
 **Found by** the review that listed the known bugs at c29404f.
+
+**Open.** A straggler's rest does not allow for the repair that follows it.

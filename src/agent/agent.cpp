@@ -148,6 +148,8 @@ void Agent::follow_runs() {
 void Agent::obey(const Directive& directive) {
   has_caught_up_ |= directive.has_caught_up;
   detours_.follow(directive.beyond);
+  const auto stands = [](const auto& run) { return run.second.stands; };
+  prober_.note_standstill(std::ranges::any_of(directive.runs, stands), map().find_machine(self_.name));
   for (const auto& [run, part] : directive.runs) {
     // Until its folder fits the plan, a checkpoint that it took could be counted on, and then be dropped.
     if (RunShare* share = share_of(run); share != nullptr && plans_->may_obey(map().runs.at(run)))

@@ -139,7 +139,7 @@ void ClusterView::ask_to_open(std::optional<LogId> feed) {
   const Request request{.verb = Verb::open, .run = choice_.run, .log = feed};
   opening_ = std::make_unique<ControlCall>(*this, request, [this](const Answer& answer) {
     opening_.reset();
-    if (answer.refusal == kReadOnlyKey) throw BadInput(answer.refusal);
+    if (answer.needs_full_key) throw BadInput(answer.refusal);
   });
 }
 

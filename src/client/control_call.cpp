@@ -35,6 +35,7 @@ void ControlCall::keep_trying() {
   connection_->on_progress = [this] { asked_at_ = view_.loop().now(); };
   connection_->on_close = [this](const std::string& reason) {
     last_error_ = reason;
+    was_rejected_ = connection_->rejection != Rejection::none;
     connection_.reset();
   };
   connection_->on_message = [this](const Message& message) {

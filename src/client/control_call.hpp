@@ -11,6 +11,7 @@ class ControlCall {
   // Keeps trying until it is destroyed, which is safe inside `done`.
   ControlCall(ClusterView& view, Request request, std::function<void(Answer)> done);
   const std::string& last_error() const { return last_error_; }
+  bool was_rejected() const { return was_rejected_; }  // At that try.
 
  private:
   void keep_trying();
@@ -24,6 +25,7 @@ class ControlCall {
   Incarnation asked_ = 0;
   Time asked_at_{};
   std::string last_error_;
+  bool was_rejected_ = false;
   Ticker ticker_;
 };
 

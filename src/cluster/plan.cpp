@@ -112,11 +112,12 @@ RoundSet Plan::stretches_wanted() const {
   return wanted;
 }
 
-void Plan::fail(std::string reason) {
+void Plan::fail(std::string reason, FailureCause cause) {
   const auto is_own_feed = [](const LogLayout& log) { return log.is_feed && !log.borrowed; };
   const bool logs_input = is_logging(state) && options.is_original() && std::ranges::any_of(logs, is_own_feed);
   enter(logs_input ? RunState::failed_but_logging : RunState::failed);
   failure = std::move(reason);
+  failure_cause = cause;
 }
 
 void Plan::note_furthest(const std::vector<Round>& rounds) {

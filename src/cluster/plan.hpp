@@ -9,6 +9,7 @@
 
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
+#include "cluster/failure_cause.hpp"
 #include "cluster/guest.hpp"
 #include "cluster/hangs.hpp"
 #include "cluster/history.hpp"
@@ -173,13 +174,14 @@ struct Plan : Directory {
   std::map<LogId, std::map<MachineId, Listing>> listed;
   std::uint32_t bridge_s = 0;  // For how long the receivers have room to wait; 0 until some have been listed.
   EarlierSources earlier;
+  FailureCause failure_cause;  // Comes with `failure`.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, earlier.second, numbering, furthest, flagged, earlier.third, hangs, first_submitted_at,
             kept_schedule, source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host,
-            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s)
+            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s, failure_cause)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -240,7 +242,7 @@ struct Plan : Directory {
   void end_cells(MachineId id, std::span<const Generation> spared = {});
   void halt() { halted = true, cells.clear(); }
   // Ends the graph. Input cannot be had again, so feeds that are being logged go on.
-  void fail(std::string reason);
+  void fail(std::string reason, FailureCause cause = {});
   // Neither ever lowers a count.
   void note_furthest(const std::vector<Round>& rounds);
   void note_flagged(LogId feed, const FlagCount& count);

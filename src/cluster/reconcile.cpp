@@ -60,6 +60,7 @@ void absorb_orders(Plan& plan, const Plan& other, bool has_same_input) {
   const Sequence ended_under = (other.orders > plan.orders ? other : plan).submitted_at;
   if (other.orders > plan.orders) {
     std::tie(plan.state, plan.orders, plan.failure) = std::tie(other.state, other.orders, other.failure);
+    plan.failure_cause = other.failure_cause;
     plan.halt();
   }
   // Apart from the state, since a stop that was given to a restored etcd carries the options of long ago.

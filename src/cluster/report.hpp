@@ -26,10 +26,11 @@ struct ScheduleReport {
 
 // A machine's share of one run, once it has looked at what its disk holds of it.
 struct RunReport {
-  Generation started = 0;        // The last in which all its cells have begun.
-  Generation broken = 0;         // The last in which it lost a node.
-  std::string shortage;          // What it could not get for its nodes, such as memory or descriptors.
-  std::string failure;           // Why the run cannot go on.
+  Generation started = 0;  // The last in which all its cells have begun.
+  Generation broken = 0;   // The last in which it lost a node.
+  std::optional<Shortage> shortage;
+  std::string failure;  // Why the run cannot go on.
+  FailureCause failure_cause;
   std::uint64_t submission = 0;  // Under which it failed.
   std::vector<NodeReport> nodes;
   std::optional<LinkReport> links;
@@ -66,7 +67,8 @@ struct RunReport {
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded, receivers, silent_feeds)
+            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded, receivers, silent_feeds,
+            failure_cause)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);

@@ -70,7 +70,8 @@ struct Answer {
   Revision pulse = kAbsent;          // With a status or a plan: the last that it wrote. A copy of etcd lacks that.
   std::vector<Incarnation> unheard;  // With a plan: the record's agents that have never reported to it.
   Ticket ticket;
-  TL_FIELDS(refusal, status, failure, cluster, plan, pulse, unheard, ticket)
+  bool needs_full_key = false;  // That is why it was refused.
+  TL_FIELDS(refusal, status, failure, cluster, plan, pulse, unheard, ticket, needs_full_key)
 };
 
 }  // namespace tidelock

@@ -216,6 +216,19 @@ void Status::check() const {
   for (const auto& event : events) well_formed(event.kind <= decltype(event.kind)::recovery, "an unknown event");
 }
 
+void Status::add_problem(Topic topic, std::string text) {
+  topics[problems.size()] = topic;
+  problems.push_back(std::move(text));
+}
+
+std::vector<std::string> Status::problems_about(Topic topic) const {
+  std::vector<std::string> found;
+  for (const auto& [place, about] : topics) {
+    if (about == topic && place < problems.size()) found.push_back(problems[place]);
+  }
+  return found;
+}
+
 Round Status::progress() const {
   if (options.rerun && options.rerun->audit) return std::min(audited, options.rounds);
   Round least = kForever;
@@ -322,7 +335,7 @@ std::string to_json(const Status& status) {
             {"history_bytes", history_bytes_of(status)}};
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
   for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost,
-                    history_bytes] : status.machines) {
+                    history_bytes, needed_by, needed_log] : status.machines) {
     if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},

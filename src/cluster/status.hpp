@@ -18,8 +18,10 @@ struct MachineStatus {
   bool is_released = false;           // It will take no work again, so an empty `needed_for` can be acted on.
   bool may_have_lost_rounds = false;  // Of the log that it is needed for.
   std::uint64_t history_bytes = 0;    // Of its links, in all runs.
+  RunId needed_by = 0;
+  std::string needed_log;  // The title of that run's log, if it is needed for one.
   TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, may_have_lost_rounds,
-            history_bytes)
+            history_bytes, needed_by, needed_log)
 };
 
 struct NodeStatus {
@@ -91,6 +93,9 @@ struct RunSummary {
   TL_FIELDS(name, run, state, bytes, submitted_at)
 };
 
+// What a problem is about, for the commands that show only some.
+enum class Topic : std::uint8_t { logs, forks };
+
 // Of the machines, and of one run.
 struct Status {
   std::string name;
@@ -132,12 +137,16 @@ struct Status {
   bool expiring = false;         // It is about to outlast its graph.
   bool is_redundant = false;     // All that any run needs has been seen on enough machines and racks, standbys too.
   std::uint32_t bridge_s = 0;    // For how long its receivers have room to wait, if it has any.
+  std::map<std::uint32_t, Topic> topics;  // By place in `problems`.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
             kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
-            room_s, sampled, expiring, is_redundant, link_count, bridge_s)
+            room_s, sampled, expiring, is_redundant, link_count, bridge_s, topics)
 
   void check() const;
+
+  void add_problem(Topic topic, std::string text);
+  std::vector<std::string> problems_about(Topic topic) const;
 
   // The least that any output has saved, or without outputs the least round of any node.
   Round progress() const;

@@ -32,6 +32,7 @@ class StoreBypass final : public Store {
   void get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) override;
   void scan(const Scan& scan, std::function<void(std::optional<Page>)> done) override;
   void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also, Written done) override;
+  bool is_overgrown() const override { return own_.is_overgrown(); }
 
   struct Call;
   struct Reply;

@@ -165,6 +165,8 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
       status.machines[id].needed_for = "coordinating";
     } else if (const std::optional<Reliance> reliance = first_reliance_on(id, all)) {
       status.machines[id].needed_for = describe(*reliance, detector.is_alive(id));
+      status.machines[id].needed_by = reliance->run.run;
+      if (reliance->need.kind == Need::Kind::log) status.machines[id].needed_log = reliance->need.name;
       status.machines[id].may_have_lost_rounds = reliance->need.may_have_lost_rounds.contains(id);
     } else if (detector.takes_work(id)) {
       status.machines[id].needed_for = "work, since fewer than two others are up";
@@ -173,6 +175,12 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   for (const MachineId id : detector.late()) {
     if (id < map.machines.size() && map.standing(id) == Standing::in_service)
       status.problems.push_back(fmt::format("machine {} is late with its report", map.machines[id].name));
+  }
+  if (store.is_overgrown()) {
+    status.problems.push_back(
+        fmt::format("etcd is filling up, since it does not let machine {} compact it; start its members with "
+                    "--auto-compaction-mode=revision --auto-compaction-retention=256",
+                    map.coordinator.name));
   }
   const auto is_met = [](const RunNeeds& each) { return std::ranges::none_of(each.needs, &Need::is_a_problem); };
   status.is_redundant = detector.late().empty() && std::ranges::all_of(all, is_met);

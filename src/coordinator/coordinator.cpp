@@ -62,7 +62,8 @@ void Coordinator::receive(Session& session, const Message& message) {
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
   if (request.to != self_) return sessions_.close(session);
-  if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
+  if (!request.only_reads() && !session.connection->may_write())
+    return send(*session.connection, Answer{.refusal = kReadOnlyKey, .needs_full_key = true});
   if (request.verb == Verb::ticket) {
     const Ticket ticket = state_.orders.draw(map(), loop_.unix_time());
     return send(*session.connection, Answer{.ticket = ticket});
@@ -232,6 +233,8 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
       hold_pinned_input(next.runs.at(id), *steering, *host, map().history.next());
     state_.history.note_progress(plan, steering->graph(), steering->progress());
     for (const Accusation& accusation : steering->accusations()) state_.detector.accuse(accusation);
+    if (const auto slow = run.standstills().accusation(plan, RunReports(state_.detector, next, id)))
+      state_.detector.accuse(*slow);
   }
   pace_reruns();
 }
@@ -399,7 +402,7 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
     is_long ? loop.offload(work, done) : done(work());
   };
   if (run == nullptr) return send_all(false);
-  run->save_progress(map().runs.at(question.run), has_links, has_store(), send_all);
+  run->save_progress(map().runs.at(question.run), has_links, has_store(), holder_.read_at(), send_all);
 }
 
 void Coordinator::propose(Proposal next) {

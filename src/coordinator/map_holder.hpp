@@ -14,6 +14,7 @@ class MapHolder {
   virtual const Buffer& encoded() const = 0;
   virtual void commit(Proposal next, Committed done) = 0;
   virtual void refresh(std::function<void(bool answered)> done) = 0;
+  virtual Time read_at() const = 0;  // When the latest read that etcd has answered began.
 
  protected:
   ~MapHolder() = default;

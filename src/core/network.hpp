@@ -25,6 +25,14 @@ struct Message {
   Buffer body;  // Bulk bytes, kept apart so that nothing has to copy them.
 };
 
+// Why a handshake failed, if another try cannot cure that.
+enum class Rejection : std::uint8_t {
+  none,
+  wrong_key,
+  wrong_version,
+  cipher_mismatch,  // Only one end encrypts.
+};
+
 // Destroying a connection closes it, may drop what is still queued, and ends its callbacks. That is safe inside one.
 class Connection {
  public:
@@ -42,6 +50,7 @@ class Connection {
   std::function<void()> on_progress;
   // At most once, and nothing follows it. Also when the connection could not be made.
   std::function<void(const std::string& reason)> on_close;
+  Rejection rejection = Rejection::none;  // Set before that, on the connections that dial() gives.
 };
 
 using ConnectionPtr = std::unique_ptr<Connection>;

@@ -69,6 +69,9 @@ class Store {
   virtual void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also,
                       Written done) = 0;
 
+  // Whether its old revisions have been found to pile up, since nobody compacts it.
+  virtual bool is_overgrown() const { return false; }
+
   void put(const std::string& key, Buffer value, Revision expected, Written done) {
     commit(key, std::move(value), expected, {}, std::move(done));
   }

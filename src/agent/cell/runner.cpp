@@ -66,8 +66,8 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
   supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
     is_record_key(snapshot.cut) ? record(snapshot) : cut_taker_.keep(snapshot);
   };
-  supervisor_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
-  supervisor_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
+  supervisor_.on_failure = [this](std::string reason, FailureCause cause) { fail(std::move(reason), cause); };
+  supervisor_.on_shortage = [this](Shortage shortage) { fall_short(std::move(shortage)); };
   supervisor_.on_broken = [this](Generation generation) { note_broken(generation); };
 }
 
@@ -82,11 +82,11 @@ void Runner::follow_plan() {
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
   if (!running) {
     supervisor_.dismiss();
-    shortage_.clear();
+    shortage_.reset();
     return;
   }
   if (plan_.halted || started_ == plan_.generation || failed_submission_ == plan_.submission) return;
-  if (entered_ == plan_.generation && !shortage_.empty()) return;
+  if (entered_ == plan_.generation && shortage_) return;
   try {
     if (entered_ != plan_.generation) enter_generation();
     if (const auto fresh = cells_.find(entered_); fresh != cells_.end()) {
@@ -95,7 +95,7 @@ void Runner::follow_plan() {
     }
     started_ = entered_;
   } catch (const Failure& failure) {
-    fall_short(failure.what());
+    fall_short({.message = failure.what()});
   }
 }
 
@@ -129,7 +129,7 @@ void Runner::end_cell(Generation began, Cell& cell) {
 void Runner::enter_generation() {
   entered_ = plan_.generation;
   shelves_.reset();  // They were of the nodes that it had before.
-  shortage_.clear();
+  shortage_.reset();
   std::vector<NodeId> mine;
   Cell fresh;
   for (NodeId node = 0; node < plan_.placement.size(); ++node) {
@@ -349,13 +349,15 @@ void Runner::output_refused(Generation began, LogId log, const Refused& refused)
 
 void Runner::output_differs(LogId log, Round round) {
   fail(fmt::format("node {} is not deterministic: on a replay, round {} of output {} differs from what was saved",
-                   suspects(*graph_, graph_->log(log).node), round, graph_->log(log).name));
+                   suspects(*graph_, graph_->log(log).node), round, graph_->log(log).name),
+       {FailureCause::Kind::nondeterminism});
 }
 
-void Runner::fail(std::string reason) {
+void Runner::fail(std::string reason, FailureCause cause) {
   if (std::exchange(failed_submission_, plan_.submission) == plan_.submission) return;
   spdlog::error("{}", reason);
   failure_ = std::move(reason);
+  failure_cause_ = cause;
   failed_under_ = plan_.orders;
   broken_ = entered_;  // If the graph has just been submitted again, the failure is not heeded, and this must be.
   for (auto& [began, cell] : cells_) cell.broken = true;
@@ -363,13 +365,13 @@ void Runner::fail(std::string reason) {
 }
 
 // A cell that is half set up cannot be finished later, so after a pause it asks for the next generation.
-void Runner::fall_short(std::string reason) {
+void Runner::fall_short(Shortage shortage) {
   const auto lacks_process = [&](const auto& node) { return !supervisor_.has_process(node.first); };
   for (auto& [began, cell] : cells_)
     cell.broken |= began > started_ || (cell.path && std::ranges::any_of(cell.path->assignments(), lacks_process));
-  if (!shortage_.empty()) return;
-  spdlog::error("{}", reason);
-  shortage_ = std::move(reason);
+  if (shortage_) return;
+  spdlog::error("{}", shortage.message);
+  shortage_ = std::move(shortage);
   on_news_();
   access_.loop.after(kShortagePause, life_.guard([this, generation = entered_] {
     broken_ = std::max(broken_, generation);
@@ -435,6 +437,7 @@ void Runner::report(RunReport& report) {
   report.broken = broken_;
   report.shortage = shortage_;
   report.failure = failure_;
+  report.failure_cause = failure_cause_;
   report.submission = failed_submission_;
   if (schedule_.origin_unix_ns != 0) {
     report.schedule = {schedule_.origin_unix_ns, (access_.loop.now() - schedule_.origin).count()};

@@ -81,8 +81,8 @@ class Runner {
   void note_fetched(const DataPath& path);
   void report_cells(RunReport& report);
   void report_links(RunReport& report);
-  void fail(std::string reason);
-  void fall_short(std::string reason);
+  void fail(std::string reason, FailureCause cause);
+  void fall_short(Shortage shortage);
 
   LogAccess access_;
   Host& host_;
@@ -102,11 +102,12 @@ class Runner {
   std::vector<MachineId> forgotten_;           // Likewise.
   std::map<LogId, ReplayCheck::Prints> trials_;
   bool has_end_to_record_ = false;
-  Generation entered_ = 0;  // The last whose plan it has acted on,
-  Generation started_ = 0;  // the last in which all its cells have begun,
-  Generation broken_ = 0;   // and the last that cannot go on without a rewind.
-  std::string shortage_;    // What the generation that it last entered could not get.
+  Generation entered_ = 0;            // The last whose plan it has acted on,
+  Generation started_ = 0;            // the last in which all its cells have begun,
+  Generation broken_ = 0;             // and the last that cannot go on without a rewind.
+  std::optional<Shortage> shortage_;  // What the generation that it last entered could not get.
   std::string failure_;
+  FailureCause failure_cause_;
   std::uint64_t failed_submission_ = 0;
   std::uint64_t failed_under_ = 0;  // The plan's `orders` then.
   std::optional<Occasion> links_reported_on_;

@@ -98,7 +98,8 @@ void Supervisor::start_soon() {
       try {
         start(node, member);
       } catch (const Failure& failure) {
-        return on_shortage(fmt::format("cannot start node {}: {}", graph_->nodes[node].name, failure.what()));
+        return on_shortage({Shortage::Of::process, node, 0,
+                            fmt::format("cannot start node {}: {}", graph_->nodes[node].name, failure.what())});
       }
     }
   }));
@@ -142,7 +143,7 @@ void Supervisor::bury(NodeId node, const NodeExit& exit) {
     member.process.reset();
     member.wanted = false;                                // Until the next generation.
     if (member.assigned == 1 && round > 0) on_broken(1);  // It did start, so this is no graph that cannot.
-    return on_shortage(reason);
+    return on_shortage({Shortage::Of::stage, node, round, reason});
   }
   std::string failure = exit.cause == NodeExit::Cause::nondeterminism ? exit.message : "";
   if (exit.cause == NodeExit::Cause::crashed) {
@@ -153,7 +154,9 @@ void Supervisor::bury(NodeId node, const NodeExit& exit) {
   }
   member.process.reset();
   member.wanted = failure.empty();
-  if (!failure.empty()) return on_failure(failure);
+  using Kind = FailureCause::Kind;
+  const Kind kind = exit.cause == NodeExit::Cause::crashed ? Kind::crash : Kind::nondeterminism;
+  if (!failure.empty()) return on_failure(failure, {kind, node, round});
   back_off(member);
   on_broken(member.assigned);
 }
@@ -213,7 +216,7 @@ void Supervisor::replace_stuck(NodeId node, Member& member) {
   if (++member.hangs.outside_step < kMostCrashes) return bury(node, {NodeExit::Cause::killed, message});
   member.process.reset();
   member.wanted = false;
-  on_failure(fmt::format("node {} was stuck {} times: {}", graph_->nodes[node].name, kMostCrashes, message));
+  on_failure(fmt::format("node {} was stuck {} times: {}", graph_->nodes[node].name, kMostCrashes, message), {});
 }
 
 void Supervisor::replace_frozen() {

@@ -38,8 +38,8 @@ class Supervisor {
 
   std::function<void(Snapshot)> on_snapshot;
   std::function<void(Generation)> on_broken;
-  std::function<void(std::string)> on_failure;   // Starting the node again would not help.
-  std::function<void(std::string)> on_shortage;  // Of what a process needs. It tries again when next employed.
+  std::function<void(std::string, FailureCause)> on_failure;  // Starting the node again would not help.
+  std::function<void(Shortage)> on_shortage;  // Of what a process needs. It tries again when next employed.
 
  private:
   struct Undelivered {

@@ -11,14 +11,11 @@
 namespace tidelock {
 namespace {
 
-// When a run that has failed makes lost output again, the node that crashed stops short of that round. The plan has
-// only the words of the failure, as agent/cell/supervisor.cpp put it.
-Round end_of(const Plan& plan, const Graph& graph, NodeId node) {
-  constexpr std::string_view kBefore = " times in round ";
-  const std::size_t at = plan.failed() ? plan.failure.find(kBefore) : std::string::npos;
-  if (at == std::string::npos || !plan.failure.starts_with("node " + graph.nodes[node].name + " crashed "))
-    return plan.end_of(node);
-  return std::min<Round>(plan.end_of(node), std::strtoull(plan.failure.c_str() + at + kBefore.size(), nullptr, 10));
+// When a run that has failed makes lost output again, the node that crashed stops short of that round.
+Round end_of(const Plan& plan, NodeId node) {
+  const FailureCause& cause = plan.failure_cause;
+  const bool has_crashed = plan.failed() && cause.kind == FailureCause::Kind::crash && cause.node == node;
+  return std::min(plan.end_of(node), has_crashed ? cause.round : kForever);
 }
 
 constexpr std::size_t kPageBytes = 4 * kKiB;
@@ -116,8 +113,7 @@ void wire_branch(const Graph& graph, const CutShape& shape, const Plan& plan, co
 
   for (const auto& [node, lag] : branch.lags) {
     // In a re-run the outlet's reader may end first, and would then hold a source back for good.
-    const bool is_let_through =
-        root.links.empty() || end_of(plan, graph, node) <= end_of(plan, graph, graph.links[root.links[0]].to);
+    const bool is_let_through = root.links.empty() || end_of(plan, node) <= end_of(plan, graph.links[root.links[0]].to);
     wiring.nodes[node].outlet = {outlet, graph.nodes[node].inputs.empty() && is_let_through, lag};
     wiring.nodes[node].clock.pacing = Pacing::greedy;  // The clock of the outlet's reader paces the whole branch.
     for (const LinkId id : graph.nodes[node].inputs) {
@@ -181,7 +177,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   const std::vector<Round> starts = stage_starts(graph, plan.options.begins());
   for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
     if (plan.cell_with(node) != relay.cell()) continue;
-    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], end_of(plan, graph, node), plan.clock(),
+    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], end_of(plan, node), plan.clock(),
                    kFirstNodeBell + relay.node_count++};
     nodes[node].nodes_per_core = crowding.nodes_per_core;
     nodes[node].blank = nodes[node].cut == plan.blank_cut();

@@ -7,7 +7,6 @@
 #include "cluster/pulse.hpp"
 #include "cluster/pulse_pace.hpp"
 #include "cluster/request.hpp"
-#include "core/cipher_mismatch.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -79,7 +78,7 @@ void CoordinatorSession::connect() {
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
     if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
-    is_refused_ |= reason.find(kCipherMismatch) != std::string::npos;
+    is_refused_ |= connection_->rejection == Rejection::cipher_mismatch;
     // A call that hangs from an outage that is over would keep this agent from the next coordinator.
     if (!hung_up_ && polling_ && loop_.now() - polled_at_ > kPulsePatience) polling_ = false;
     if (!std::exchange(hung_up_, true)) loop_.post(life_.guard([this] { poll_if_out_of_touch(); }));

@@ -41,8 +41,9 @@ void MapFollower::refresh(std::function<void(bool)> done) {
   waiting_.push_back(std::move(done));
   if (waiting_.size() > 1 && loop_.now() - called_at_ < kLongestShared) return;
   called_at_ = loop_.now();
-  etcd_.load(map_, [this, asked_at = map_.history.now()](std::optional<StoredMap> found) {
+  etcd_.load(map_, [this, asked_at = map_.history.now(), began = called_at_](std::optional<StoredMap> found) {
     const auto waiting = std::exchange(waiting_, {});
+    if (found) read_at_ = std::max(read_at_, began);
     if (found) weigh(*found, asked_at);
     for (const auto& each : waiting) each(found.has_value());
   });

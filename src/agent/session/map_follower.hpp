@@ -30,6 +30,7 @@ class MapFollower final : public MapHolder {
   std::function<ClusterId()> young_cluster_on_disk;
   // With `afresh`, the map does not follow from the last, and nothing that was built on that may stay.
   std::function<void(bool afresh)> on_change;
+  Time read_at() const override { return read_at_; }
 
  private:
   bool is_past(const ClusterRecord& other) const;
@@ -40,6 +41,7 @@ class MapFollower final : public MapHolder {
 
   Loop& loop_;
   MapStore etcd_;
+  Time read_at_ = -kNever;
   Time called_at_{};
   const Machine& self_;
   StoredMap map_;

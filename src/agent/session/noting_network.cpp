@@ -19,6 +19,7 @@ class NotedConnection final : public Connection {
       if (on_progress) on_progress();
     };
     inner_->on_close = [this](const std::string& reason) {
+      rejection = inner_->rejection;
       if (const auto callback = on_close) callback(reason);
     };
   }

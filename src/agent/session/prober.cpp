@@ -107,6 +107,13 @@ void Prober::also_watch(MachineId peer) {
   if (Peer* watched = watch(peer)) watched->kept_until = pings_ + kPingsPerCheck;
 }
 
+// The machine may have no peers of its own. And it takes two to show that the fault is at this end.
+void Prober::note_standstill(bool is_so, MachineId self) {
+  has_standstill_ = is_so && self != kNoMachine;
+  for (std::size_t step = 1; has_standstill_ && step < map_.machines.size() && peers_.size() < 2; ++step)
+    also_watch(static_cast<MachineId>((self + step) % map_.machines.size()));
+}
+
 // A few at a time: when a generation starts, every trunk is silent.
 void Prober::take_up_suspects() {
   std::erase_if(peers_, [](const auto& entry) { return entry.second.is_suspect && entry.second.unanswered == 0; });
@@ -138,7 +145,7 @@ void Prober::ping_all() {
     if (peer.unanswered == 0) peer.previous.reset();
     if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
     // A path may lose only large packets. So where work stands a ping fills one, as do all after it until an answer.
-    const bool stands = has_stalled_log_ || std::ranges::count(suspects_, id) > 0;
+    const bool stands = has_stalled_log_ || has_standstill_ || std::ranges::count(suspects_, id) > 0;
     peer.stood_for = stands ? peer.stood_for + 1 : 0;
     peer.gets_large_pings =
         (peer.gets_large_pings && peer.unanswered > 0) || peer.stood_for % kPingsPerCheck == kPingsOfAStall;

@@ -27,6 +27,7 @@ class Prober {
   // The peers whose trunks are silent just now.
   void suspect(std::vector<MachineId> peers) { suspects_ = std::move(peers); }
   void note_stalled_log(bool is_so) { has_stalled_log_ = is_so; }  // One that this machine heads gets no quorum.
+  void note_standstill(bool is_so, MachineId self);                // The coordinator sees work stand here.
   std::vector<Incarnation> unreachable() const;
   MemberTimer& members() { return members_; }
   void say_yes(ConnectionPtr connection);  // Once, as to a ping.
@@ -63,6 +64,7 @@ class Prober {
   std::set<MachineId> guarded_;  // Those that it watches as a sentry.
   std::vector<MachineId> suspects_;
   bool has_stalled_log_ = false;
+  bool has_standstill_ = false;
   std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
   MemberTimer members_;

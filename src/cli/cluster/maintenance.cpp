@@ -17,11 +17,11 @@ struct Options {
 // What it has of rounds that are lost may be all that is left of them, so it would be needed for ever.
 void check_nothing_is_lost(ClientSession& session, const MachineStatus& machine, const std::vector<RunSummary>& runs) {
   for (const RunSummary& run : runs) {
-    if (!machine.needed_for.ends_with(" of run " + run.name)) continue;
+    if (machine.needed_by != run.run) continue;
     session.view().choose({run.name, run.run});
     if (!session.run_until([&] { return session.view().is_current(); }, ClientSession::kPatience)) return;
     for (const LogLayout& log : session.view().plan().logs) {
-      if (log.lost.empty() || !machine.needed_for.starts_with(log.title() + " of run ")) continue;
+      if (log.lost.empty() || machine.needed_log != log.title()) continue;
       throw Failure(fmt::format(
           "{0} stays drained, but cannot be released: {1} has lost rounds {2}, and its damaged copy is kept. Read what "
           "is left and delete that run; or once status shows no other problem, stop {0}, keep its disk, and `forget` "

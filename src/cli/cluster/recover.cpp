@@ -40,11 +40,7 @@ void tell_of_run(AnyCluster& cluster, const RunSummary& run, const ClusterOption
   for (const Time deadline = session.loop().now() + kSealPatience;
        is_unsettled(status) && session.loop().now() < deadline;)
     status = session.ask({.run = run.run});
-  for (const std::string& problem : status.problems) {
-    const bool of_a_log =
-        problem.starts_with("feed ") || problem.starts_with("the feeds ") || problem.starts_with("output ");
-    if (of_a_log) fmt::print("run {}: {}\n", run.name, problem);
-  }
+  for (const std::string& problem : status.problems_about(Topic::logs)) fmt::print("run {}: {}\n", run.name, problem);
   if (!status.unproven) return;
   std::string command = status.has_start_time ? "submit GRAPH.toml" : "submit --like " + run.name;
   if (cluster.was_stopped()) command = "run GRAPH.toml";
@@ -73,9 +69,7 @@ int recover(const Options& options) {
   const std::vector<RunSummary>& runs = listing.runs;
   fmt::print("rebuilt from the disks:\n{}", to_text(runs));
   tell_of_absent_disks(map);
-  for (const std::string& problem : listing.problems) {
-    if (problem.starts_with("the disks disagree")) fmt::print("{}\n", problem);
-  }
+  for (const std::string& problem : listing.problems_about(Topic::forks)) fmt::print("{}\n", problem);
   std::vector<std::string> ended;
   for (const RunSummary& run : runs) {
     const bool is_wanted = is_under_way(run.state) || run.run == map.latest;

@@ -263,6 +263,17 @@ std::vector<Round> CutKeeper::first(const Plan& plan) const {
   return is_whole ? cuts : std::vector<Round>{};
 }
 
+std::optional<NodeId> CutKeeper::least_saved(PartId id) const {
+  const Part& part = parts_[id];
+  const auto copies_of = [](const auto& node) {
+    return std::pair(std::ranges::count_if(node.second, &Copy::durable), node.second.size());
+  };
+  for (auto cut = part.cuts.upper_bound(part.safe); cut != part.cuts.end(); ++cut) {
+    if (part.has_whole(cut->first)) return std::ranges::min_element(cut->second, {}, copies_of)->first;
+  }
+  return std::nullopt;
+}
+
 // From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
 bool CutKeeper::logs_allow(const Part& part, const Plan& plan, Round cut,
                            const std::function<Round(LogId)>& saved) const {

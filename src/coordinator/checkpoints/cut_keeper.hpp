@@ -43,6 +43,9 @@ class CutKeeper {
   // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
   std::size_t enough_disks(PartId part) const { return parts_[part].enough; }
+  // Nothing unless all nodes have taken a later cut than that. Otherwise the one whose snapshot has the fewest copies.
+  std::optional<NodeId> least_saved(PartId part) const;
+  Duration time_to_save(PartId part) const { return parts_[part].save_period; }
   // The safe cut, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
   // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.

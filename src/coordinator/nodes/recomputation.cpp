@@ -63,9 +63,8 @@ Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, con
   return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
 
-// The plan has only the words of a failure, as node/audit.hpp and agent/cell/runner.cpp put it.
 bool gives_other_bytes(const Plan& plan) {
-  return plan.failed() && plan.failure.find(" is not deterministic") != std::string::npos;
+  return plan.failed() && plan.failure_cause.kind == FailureCause::Kind::nondeterminism;
 }
 
 // Of the outputs whose nodes have to go back for old rounds: how far they could be by now.

@@ -12,17 +12,9 @@ constexpr Duration kSourcePatience = 10s;
 constexpr Duration kRest = 30s;
 constexpr int kMostDoublings = 6;
 
-// That a node's shortage names.
-Round round_of(const std::string& shortage) {
-  constexpr std::string_view kWords = " in round ";
-  const std::size_t at = shortage.find(kWords);
-  return at == std::string::npos ? 0 : std::strtoull(shortage.c_str() + at + kWords.size(), nullptr, 10);
-}
-
 // A node that cannot even be made, or restored, may just be too large for that machine.
-bool is_at_its_start(const std::string& shortage, const Plan& plan) {
-  const Round round = round_of(shortage);
-  return round == 0 || std::ranges::count(plan.cuts, round) > 0;
+bool is_at_its_start(const Shortage& shortage, const Plan& plan) {
+  return shortage.round == 0 || std::ranges::count(plan.cuts, shortage.round) > 0;
 }
 
 // A source that is short of processes may get as far as its shell, and then fails as any command does. If its machine
@@ -57,14 +49,13 @@ void Shortages::follow_start(const Plan& plan, const RunReports& reports, Time n
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.current(id);
     // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
-    if (report == nullptr || report->shortage.empty() || std::ranges::count(plan.placement, id) == 0) continue;
+    if (report == nullptr || !report->shortage || std::ranges::count(plan.placement, id) == 0) continue;
     has_given_up |= report->broken == plan.generation;
-    if (report->broken == plan.generation || plan.halted || round_of(report->shortage) > 0) continue;
+    if (report->broken == plan.generation || plan.halted || report->shortage->round > 0) continue;
     failed_starts_ = plan.generation;
     short_at_start_.insert(id);
-    if (!report->shortage.starts_with("cannot start node ") && !report->shortage.starts_with("node "))
-      misfits_.insert(plan.generation);
-    last = "machine " + plan.machines[id].name + ": " + report->shortage;
+    if (report->shortage->of == Shortage::Of::cell) misfits_.insert(plan.generation);
+    last = "machine " + plan.machines[id].name + ": " + report->shortage->message;
   }
   if (misfits_.size() >= kMostMisfits || short_at_start_.size() >= reports.workers()) hopeless_ = last;
   // An agent waits a moment before it gives a generation up. By then the others have said what they lack.
@@ -110,20 +101,20 @@ void Shortages::update(Plan& plan, const RunReports& reports, Time now) {
   const auto before = std::exchange(since_, {plan.orders, plan.cuts});
   if (before.first != plan.orders || plan.cuts.empty()) lacked_on_.clear();
   // Other parts may move on, ahead of that node or behind it.
-  const auto is_passed = [&](const auto& entry) { return round_of(entry.first) < std::ranges::min(plan.cuts); };
+  const auto is_passed = [&](const auto& entry) { return entry.first.second < std::ranges::min(plan.cuts); };
   if (before.second != plan.cuts) std::erase_if(lacked_on_, is_passed);
   bool any_left = false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    const bool is_short = report != nullptr && !report->shortage.empty() && report->broken == plan.generation;
+    const bool is_short = report != nullptr && report->shortage && report->broken == plan.generation;
     bool is_common = false;
-    if (is_short && report->shortage.starts_with("node ") && failed_starts_ != plan.generation) {
-      std::set<MachineId>& machines = lacked_on_[report->shortage];
+    if (is_short && report->shortage->of == Shortage::Of::stage && failed_starts_ != plan.generation) {
+      std::set<MachineId>& machines = lacked_on_[{report->shortage->node, report->shortage->round}];
       machines.insert(id);
       is_common = machines.size() >= std::clamp<std::size_t>(reports.workers(), 2, 3);
       const auto tried = std::ranges::count_if(machines, [&](MachineId each) { return reports.takes_work(each); });
-      if (is_common && (!is_at_its_start(report->shortage, plan) || std::cmp_greater_equal(tried, reports.workers())))
-        hopeless_ = "machine " + plan.machines[id].name + ", like others before it: " + report->shortage;
+      if (is_common && (!is_at_its_start(*report->shortage, plan) || std::cmp_greater_equal(tried, reports.workers())))
+        hopeless_ = "machine " + plan.machines[id].name + ", like others before it: " + report->shortage->message;
     }
     if (is_short && records_[id].last != plan.generation && std::ranges::count(plan.placement, id) > 0) {
       Record& record = records_[id];
@@ -131,7 +122,7 @@ void Shortages::update(Plan& plan, const RunReports& reports, Time now) {
       record.in_a_row = plan.generation - record.last <= kLongestGap ? record.in_a_row + 1 : 1;
       record.last = plan.generation;
       if (is_common || record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries))
-        shun(plan, id, report->shortage, now);
+        shun(plan, id, report->shortage->message, now);
     }
     any_left |= reports.takes_work(id) && !is_shunned(id);
   }

@@ -29,7 +29,7 @@ class Shortages {
   Generation failed_starts_ = 0;  // Every generation up to this one has lacked the means to begin.
   std::set<Generation> misfits_;  // Those in which an agent lacked the means for the links.
   std::set<MachineId> short_at_start_;
-  std::map<std::string, std::set<MachineId>> lacked_on_;
+  std::map<std::pair<NodeId, Round>, std::set<MachineId>> lacked_on_;
   std::pair<std::uint64_t, std::vector<Round>> since_;  // The plan's orders and cuts.
   struct Record {
     Generation last = 0;  // That it could not begin,

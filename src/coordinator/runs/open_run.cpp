@@ -83,6 +83,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     unfit_repairs_ = unfit_repairs(plan, with_room);
     share_room(plan, reports, claims);
     silences_.update(plan, steering_->graph(), reports, loop_.now());
+    standstills_.update(plan, next, *steering_, reports, trimmed_, loop_.now());
   }
   if (has_counts() && plan.has_started())
     schedule_.keep_up_with_live_input(next, steering_->graph(), steering_->progress());
@@ -140,7 +141,16 @@ std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
   return lapsed;
 }
 
-void OpenRun::save_progress(const Plan& plan, bool with_peaks, bool has_store,
+// A later epoch in etcd's counts is a successor's, or that of a plan which etcd has lost or never had. The map tells.
+bool OpenRun::may_be_deposed(const Progress& given, Time map_read_at) {
+  if (!given.lacks_epochs_of(note_.stored())) return false;
+  std::vector<Epoch> epochs;
+  for (const Progress::Mark& mark : note_.stored().logs) epochs.push_back(mark.epoch);
+  if (std::exchange(later_epochs_, epochs) != epochs) later_epochs_at_ = loop_.now();
+  return map_read_at <= later_epochs_at_;
+}
+
+void OpenRun::save_progress(const Plan& plan, bool with_peaks, bool has_store, Time map_read_at,
                             const std::function<void(bool outdated)>& done) {
   if (!has_counts()) return done(false);
   const auto saved = [done,
@@ -156,11 +166,9 @@ void OpenRun::save_progress(const Plan& plan, bool with_peaks, bool has_store,
   if (with_peaks) keepers_.note_peaks(plan, steering_->links().peaks);
   keepers_.await([saved] { saved(false); });
   if (!has_store) return;
-  const bool is_recovering = std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered; });
-  note_.save(steering_->progress(), [this, is_recovering, given = steering_->progress(), saved]() mutable {
+  note_.save(steering_->progress(), [this, map_read_at, given = steering_->progress(), saved]() mutable {
     steering_->learn(note_.stored());
-    // A later epoch shows that this coordinator has been deposed, unless it is one that a recovery has not heard of.
-    saved(given.learn(note_.stored()) || (!is_recovering && given.lacks_epochs_of(note_.stored())));
+    saved(given.learn(note_.stored()) || may_be_deposed(given, map_read_at));
   });
   if (!with_peaks) return;
   peaks_note_.save(steering_->links(), [this, given = steering_->links(), saved]() mutable {
@@ -178,6 +186,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   directive.feed_lags_ns = feed_lags_.lags_ns();
   directive.array_round = silences_.array_round();
   directive.cuts = steering_->cuts().directives();
+  directive.stands = standstills_.involves(machine);
   directive.orders = steering_->cuts().orders(machine);
   if (limits_by_head_.contains(machine)) directive.feed_limits = limits_by_head_.at(machine);
   if (machine < room_to_leave_.size()) directive.room_to_leave = room_to_leave_[machine];

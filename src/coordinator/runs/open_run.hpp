@@ -10,6 +10,7 @@
 #include "coordinator/runs/rerun_pace.hpp"
 #include "coordinator/runs/run_steering.hpp"
 #include "coordinator/runs/schedule.hpp"
+#include "coordinator/runs/standstills.hpp"
 
 namespace tidelock {
 
@@ -32,8 +33,9 @@ class OpenRun {
   std::vector<std::string> lapsed_pins(const Plan& plan);
   RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
   // `done` runs once the keepers have the counts that status gives now, and etcd if it is there. They are `outdated` if
-  // that had more.
-  void save_progress(const Plan& plan, bool with_peaks, bool has_store, const std::function<void(bool outdated)>& done);
+  // that had more. `map_read_at` is when etcd was last asked for the map, and still had this coordinator's.
+  void save_progress(const Plan& plan, bool with_peaks, bool has_store, Time map_read_at,
+                     const std::function<void(bool outdated)>& done);
   CountKeepers& keepers() { return keepers_; }
 
   // Null until the graph and the last coordinator's counts have been loaded.
@@ -44,6 +46,7 @@ class OpenRun {
   Duration schedule_age() const { return schedule_.age().value_or(0ns); }
   Duration feed_lag() const { return feed_lags_.longest(); }
   const Silences& silences() const { return silences_; }
+  const Standstills& standstills() const { return standstills_; }
   bool disks_have_followed() const { return !trimmed_.empty(); }
   // How far the disks know the log to be trimmed.
   Round trimmed(const Plan& plan, LogId log) const {
@@ -56,6 +59,7 @@ class OpenRun {
 
  private:
   bool has_counts() const { return steering_ && steering_->progress().run != 0; }
+  bool may_be_deposed(const Progress& given, Time map_read_at);
   void share_room(const Plan& plan, const RunReports& reports, const ClaimsAround& claims);
 
   Loop& loop_;
@@ -64,11 +68,14 @@ class OpenRun {
   Time opened_at_;
   StoredCounts<Progress> note_;
   StoredCounts<LinkCounts> peaks_note_;
+  std::vector<Epoch> later_epochs_;  // By log, as `note_` had them when they were last found ahead of the plan's,
+  Time later_epochs_at_{};           // and since when.
   CountKeepers keepers_;
   LinkCounts::Heard links_heard_;  // Since the last step. The machine's next report may be without them.
   Schedule schedule_;
   FeedLags feed_lags_;
   Silences silences_;
+  Standstills standstills_;
   Lateness lateness_;
   RerunPace pace_;
   std::map<std::string, Time> leased_at_;  // By pin.

@@ -366,7 +366,8 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     // Until it has seen that the run has failed, it tells of that same failure.
     if (report == nullptr || (plan.failed() && reports.current(id) == nullptr)) continue;
     if (report->broken == plan.generation) plan.end_cells(id, report->sound_cells);
-    if (!report->failure.empty() && report->submission == plan.submission) plan.fail(report->failure);
+    if (!report->failure.empty() && report->submission == plan.submission)
+      plan.fail(report->failure, report->failure_cause);
   }
 }
 

@@ -86,10 +86,9 @@ LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, cons
   return entry;
 }
 
-void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count,
-                       std::vector<std::string>& problems) {
+void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count, Status& status) {
   const LogLayout& layout = plan.logs[log];
-  const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
+  const auto problem = [&](const std::string& text) { status.add_problem(Topic::logs, layout.title() + " " + text); };
   if (!layout.lost.empty()) {
     problem("has lost every copy of rounds " + layout.lost.to_string());
   } else if (!layout.recompute.empty()) {
@@ -156,6 +155,36 @@ std::string problem_with(const Need& need, const Plan& plan) {
   const bool stands_in = need.kind == Need::Kind::checkpoint;
   return fmt::format("{}{} {} on enough disks", subject_of(need), stands_in ? " that stands in for trimmed input" : "",
                      need.finding == Finding::unknown ? "has not been seen" : "is not");
+}
+
+std::string problem_with(const Standstill& standstill, const Plan& plan, const Graph& graph) {
+  const auto& [of, id, machine_id] = standstill;
+  const std::string machine = "machine " + plan.machines[machine_id].name;
+  switch (of) {
+    case Standstill::Of::log:
+      return fmt::format("{} is not moving: too few machines store what {} sends", plan.logs[id].title(), machine);
+    case Standstill::Of::slow_log:
+      return fmt::format("{} is falling behind: it is slow to reach {}", plan.logs[id].title(), machine);
+    case Standstill::Of::graph:
+      return fmt::format("the graph is not moving, though it has its input: node {} on {} is furthest behind",
+                         graph.nodes[id].name, machine);
+    case Standstill::Of::checkpoint:
+      return fmt::format("checkpoints are not moving, and trimming waits for them: that of node {} on {} is not saved",
+                         graph.nodes[id].name, machine);
+    case Standstill::Of::trim: return fmt::format("trimming is not moving: {} has not saved the run's plan", machine);
+    case Standstill::Of::trim_order: return fmt::format("trimming is not moving: {} cannot write to etcd", machine);
+  }
+  return {};
+}
+
+// Hundreds of logs may stand alike, and then one line says so.
+void describe_standstills(const Plan& plan, const OpenRun& run, Status& status) {
+  std::map<Standstill::Of, std::vector<Standstill>> alike;
+  for (const Standstill& standstill : run.standstills().lasting()) alike[standstill.of].push_back(standstill);
+  for (const auto& [of, all] : alike) {
+    status.problems.push_back(problem_with(all.front(), plan, run.steering()->graph()) +
+                              (all.size() > 1 ? fmt::format("; likewise {} more", all.size() - 1) : ""));
+  }
 }
 
 // The schedule begins at the submission, and the input may begin any time later. If the graph does not say when, only
@@ -246,7 +275,8 @@ void describe_forks(const std::vector<IndexEntry>& runs, Status& status) {
   }
   for (const auto& [family, names] : families) {
     if (names.size() < 2) continue;
-    status.problems.push_back(
+    status.add_problem(
+        Topic::forks,
         fmt::format("the disks disagree on the input of run {}, and its versions are kept as the runs {}; read them, "
                     "export what must last, and delete all but one",
                     *names.begin(), fmt::join(names, " and ")));
@@ -260,9 +290,9 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.feed_lag_s = to_seconds(run.feed_lag());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    if (report == nullptr || report->shortage.empty() || std::ranges::count(plan.placement, id) == 0) continue;
+    if (report == nullptr || !report->shortage || std::ranges::count(plan.placement, id) == 0) continue;
     status.problems.push_back(
-        fmt::format("machine {} keeps trying to run its nodes: {}", plan.machines[id].name, report->shortage));
+        fmt::format("machine {} keeps trying to run its nodes: {}", plan.machines[id].name, report->shortage->message));
   }
   const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
   if (reports.alive() < wanted)
@@ -288,27 +318,28 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     status.logs.push_back(describe_log(plan, steering, log, needs.logs[log]));
     if (!is_complete(plan.logs[log], needs.logs[log])) {
-      list_log_problems(plan, reports, log, needs.logs[log], status.problems);
+      list_log_problems(plan, reports, log, needs.logs[log], status);
     } else if (reports.workers() == 2 && in_service > 2) {
-      status.problems.push_back(plan.logs[log].title() +
-                                " has two copies of its three, since only two machines are up");
+      status.add_problem(Topic::logs,
+                         plan.logs[log].title() + " has two copies of its three, since only two machines are up");
     } else if (reports.seats().racks() == 2 && in_service > 2 && status.logs.back().machines.size() == 2) {
-      status.problems.push_back(plan.logs[log].title() + " has two copies of its three, since only two racks are up");
+      status.add_problem(Topic::logs,
+                         plan.logs[log].title() + " has two copies of its three, since only two racks are up");
     }
     status.logs.back().awaits_graph =
         run.limits().ends.contains(log) && needs.logs[log].end >= run.limits().ends.at(log);
     if (status.logs.back().awaits_graph)
-      status.problems.push_back(
-          plan.logs[log].title() +
-          (run.limits().for_others.contains(log)
-               ? " waits, since the room that is left on its disks is kept for the runs that record"
-               : " waits for the graph to read it, since its disks are nearly full"));
+      status.add_problem(Topic::logs,
+                         plan.logs[log].title() +
+                             (run.limits().for_others.contains(log)
+                                  ? " waits, since the room that is left on its disks is kept for the runs that record"
+                                  : " waits for the graph to read it, since its disks are nearly full"));
     status.logs.back().is_silent = run.silences().is_silent(log);
     status.logs.back().trimmed = run.trimmed(plan, log);
     if (plan.expects_more(log) && awaits_machines(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
   }
   if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_machines(log, reports); }))
-    status.problems.push_back(why_logs_wait(plan, reports));
+    status.add_problem(Topic::logs, why_logs_wait(plan, reports));
   describe_sources(plan, reports, steering, needs, status);
   if (const std::vector<std::string> silent = status.silent_feeds(); !silent.empty()) {
     status.problems.push_back(silent.size() == 1
@@ -321,6 +352,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     if (run.lacks_room_to_repair(id))
       status.problems.push_back("a repair waits for room on machine " + plan.machines[id].name);
   }
+  describe_standstills(plan, run, status);
   describe_expiry(plan, steering.graph(), status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;

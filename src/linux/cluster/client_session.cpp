@@ -119,7 +119,7 @@ void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& m
       spdlog::warn("no agent writes to this etcd; waiting for one");
     if (first && loop_.now() >= ask_at && may_ask()) {
       // A coordinator of an earlier release gives only empty pulses.
-      refusals = is_written_to && asking && is_refusal(asking->last_error()) ? refusals + 1 : 0;
+      refusals = is_written_to && asking && asking->was_rejected() ? refusals + 1 : 0;
       if (refusals * kPulseRequestPeriod > kRefusalPatience)
         throw Failure("no agent of this cluster answers: " + asking->last_error());
       ask_at = loop_.now() + kPulseRequestPeriod;
@@ -213,8 +213,8 @@ void ClientSession::check_version() {
   *probes = {std::min<std::size_t>(members.size(), Code::kMirrors), loop_.now() + kPatience};
   for (const Member& holder : std::span(members).first(probes->open)) {
     probes_.push_back(network_.dial(plan.machines[holder.machine].address, Lane::log));
-    probes_.back()->on_close = [this, probes](const std::string& reason) {
-      if (is_refusal(reason)) probes->refusal = reason;
+    probes_.back()->on_close = [this, probes, &probe = *probes_.back()](const std::string& reason) {
+      if (probe.rejection != Rejection::none) probes->refusal = reason;
       if (--probes->open == 0 && !probes->refusal.empty() && loop_.now() < probes->until)
         throw Failure(probes->refusal);
     };
@@ -292,7 +292,7 @@ Answer ClientSession::await_answer(const Request& request, Duration timeout) {
   });
   std::optional<Time> refused_at;
   const auto is_refused = [&] {
-    if (was_answered_ || !is_refusal(pending.last_error())) return false;
+    if (was_answered_ || !pending.was_rejected()) return false;
     refused_at = refused_at.value_or(loop_.now());
     return loop_.now() - *refused_at > kRefusalPatience;
   };

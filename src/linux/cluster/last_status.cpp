@@ -58,6 +58,7 @@ class FolderSurvey {
     std::tie(status_.pins, status_.unproven) = std::tie(plan_.pins, plan_.unproven);
     if (!saw_it_end) std::tie(status_.started, status_.held_back_by) = std::pair(plan_.has_started(), std::nullopt);
     status_.problems.clear();
+    status_.topics.clear();
     status_.machines.resize(plan_.machines.size());
     for (MachineId id = 0; id < plan_.machines.size(); ++id) {
       Machine& machine = status_.machines[id].machine;

@@ -130,13 +130,22 @@ EtcdGateway::~EtcdGateway() {
 }
 
 EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string& body, Deadline deadline) {
+  return call(path, body, deadline, false);
+}
+
+EtcdGateway::Reply EtcdGateway::ask(const std::string& path, const std::string& body, Deadline deadline) {
+  return call(path, body, deadline, true);
+}
+
+EtcdGateway::Reply EtcdGateway::call(const std::string& path, const std::string& body, Deadline deadline,
+                                     bool may_be_refused) {
   if (!access_.locked_folder.empty() && !Folder::is_locked(access_.locked_folder)) return {};
-  if (login_request_.empty()) return exchange(path, body, {}, deadline);
+  if (login_request_.empty()) return exchange(path, body, {}, deadline, may_be_refused);
   std::optional<std::string> used;
   for (int tries = 0; tries < 2; ++tries) {
     used = token(used, deadline);
     if (!used) break;
-    Reply reply = exchange(path, body, *used, deadline);
+    Reply reply = exchange(path, body, *used, deadline, may_be_refused);
     if (reply.body) token_worked_at_ = std::chrono::steady_clock::now();
     if (!reply.needs_login) return reply;
   }
@@ -169,12 +178,13 @@ std::optional<std::string> EtcdGateway::token(const std::optional<std::string>& 
 }
 
 EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::string& body, const std::string& token,
-                                         Deadline deadline) {
+                                         Deadline deadline, bool may_be_refused) {
   Duration patience = deadline - std::chrono::steady_clock::now();
   if (access_.urls.size() > 1 && path != kLoginPath) patience = std::min(patience, kPatienceWithOneOfMany);
   Session* session = patience > 1ms ? borrow() : nullptr;
   if (session == nullptr) return {};
-  session->client.set_connection_timeout(patience);
+  // For each of a name's addresses. It allows for one lost packet.
+  session->client.set_connection_timeout(std::min<Duration>(patience, 1200ms));
   session->client.set_read_timeout(patience);
   session->client.set_write_timeout(patience);
 
@@ -205,9 +215,13 @@ EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::str
   const char* silence = anonymous ? "no answer; it may want --etcd-cert" : "no answer";
   if (response.status == 404) answer = "is it etcd, with enable-grpc-gateway: true? A config file leaves that off";
   const char* unsent = why_unsent(error);
-  give_back(session, refused             ? fmt::format("status {}: {}", response.status, printable(answer))
-                     : unsent != nullptr ? unsent
-                                         : silence);
+  if (may_be_refused && refused && response.status < 500) {
+    discard(session);
+  } else {
+    give_back(session, refused             ? fmt::format("status {}: {}", response.status, printable(answer))
+                       : unsent != nullptr ? unsent
+                                           : silence);
+  }
   // A token lapses when it is idle, when etcd restarts, and when its users or roles change.
   const bool lapsed = response.status == 401 || (refused && answer.find("auth store is old") != std::string::npos);
   const auto says = [&](const char* words) { return refused && answer.find(words) != std::string::npos; };
@@ -215,7 +229,8 @@ EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::str
   const bool has_logins_now = token.empty() && (says("user name is empty") || says("permission denied"));
   return {.maybe_heard = unsent == nullptr,
           .needs_login = lapsed || has_no_logins || has_logins_now,
-          .has_no_logins = has_no_logins};
+          .has_no_logins = has_no_logins,
+          .status = response.status};
 }
 
 void EtcdGateway::reject(const std::string& reason) {
@@ -249,6 +264,13 @@ EtcdGateway::Session* EtcdGateway::borrow() {
     if (cancelled_) shutdown(socket, SHUT_RDWR);
   });
   return &session;
+}
+
+void EtcdGateway::discard(Session* session) {
+  std::list<Session> spent;
+  const std::lock_guard lock(mutex_);
+  const auto is_it = [&](const Session& each) { return &each == session; };
+  spent.splice(spent.end(), sessions_, std::ranges::find_if(sessions_, is_it));
 }
 
 void EtcdGateway::give_back(Session* session, const std::string& error) {

@@ -20,6 +20,7 @@ class EtcdGateway {
     bool maybe_heard = false;         // Whether the request may have reached it.
     bool needs_login = false;
     bool has_no_logins = false;
+    int status = 0;  // HTTP's, if the member gave one.
   };
 
   // Throws BadInput.
@@ -31,6 +32,8 @@ class EtcdGateway {
   // Asks the current member, once. If that fails, the next member becomes current, for all callers.
   // Nothing is sent after the deadline, but a login that is under way is waited for.
   Reply post(const std::string& path, const std::string& body, Deadline deadline);
+  // The same for a request that a sound member may turn down. That is no failure of the member.
+  Reply ask(const std::string& path, const std::string& body, Deadline deadline);
   // Counts a reply that made no sense as a failure.
   void reject(const std::string& reason);
   // Fails the calls in progress and all later ones, at once.
@@ -39,9 +42,12 @@ class EtcdGateway {
 
  private:
   struct Session;
-  Reply exchange(const std::string& path, const std::string& body, const std::string& token, Deadline deadline);
+  Reply call(const std::string& path, const std::string& body, Deadline deadline, bool may_be_refused);
+  Reply exchange(const std::string& path, const std::string& body, const std::string& token, Deadline deadline,
+                 bool may_be_refused = false);
   std::optional<std::string> token(const std::optional<std::string>& refused, Deadline deadline);
   Session* borrow();
+  void discard(Session* session);
   void give_back(Session* session, const std::string& error);
   void blame(std::size_t member, const std::string& error);
 

@@ -16,6 +16,10 @@ constexpr std::string_view kKeyPrefix = "/tidelock/";
 constexpr std::size_t kWorkers = 4;
 constexpr Duration kCallTimeout = 3s;  // Time in the queue included.
 constexpr Revision kRevisionsKept = 256;
+// An etcd that compacts itself by revision does so every five minutes, and a cluster writes about 25 times a second.
+constexpr Revision kMostRevisions = 32'768;
+constexpr int kForbidden = 403;
+constexpr int kBadRequest = 400;
 // etcd allows 128 operations at each level of a transaction, less those of the level above.
 constexpr std::size_t kChangesPerGroup = 64;
 static_assert(Store::kMostChanges <= (kChangesPerGroup - 1) * kChangesPerGroup);
@@ -225,8 +229,24 @@ void EtcdStore::commit(const std::string& key, Buffer value, Revision expected, 
 void EtcdStore::compact_if_due(Revision written) {
   if (written % kRevisionsKept != 0 || written == kRevisionsKept) return;
   const std::string request = json{{"revision", written - kRevisionsKept}}.dump();
-  workers_.submit([=, this] { return gateway_.post("/v3/kv/compaction", request, new_deadline()); },
-                  [](const EtcdGateway::Reply&) {});
+  workers_.submit([=, this] { return gateway_.ask("/v3/kv/compaction", request, new_deadline()); },
+                  [this, written](const EtcdGateway::Reply& reply) {
+                    if (reply.status == kForbidden && std::exchange(may_compact_, false))
+                      spdlog::warn(
+                          "etcd lets only root compact it, so its members need --auto-compaction-mode=revision "
+                          "--auto-compaction-retention=256");
+                    is_overgrown_ &= !reply.body && written > kMostRevisions;
+                    if (!reply.body && written > kMostRevisions) check_history(written);
+                  });
+}
+
+// Whoever compacts it, an old revision can no longer be read.
+void EtcdStore::check_history(Revision written) {
+  const std::string request = json{{"key", full_key("renewal")}, {"revision", written - kMostRevisions}}.dump();
+  workers_.submit([=, this] { return gateway_.ask("/v3/kv/range", request, new_deadline()); },
+                  [this](const EtcdGateway::Reply& reply) {
+                    if (reply.body || reply.status == kBadRequest) is_overgrown_ = reply.body.has_value();
+                  });
 }
 
 }  // namespace tidelock

@@ -30,6 +30,7 @@ class EtcdStore final : public Store {
   void scan(const Scan& scan, std::function<void(std::optional<Page>)> done) override;
   // On a conflict, the revision is the key's present one.
   void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also, Written done) override;
+  bool is_overgrown() const override { return is_overgrown_; }
 
   // As get(), with the slot whenever there is a value.
   void look_up(const std::string& key, Revision known, std::function<void(std::optional<Entry>)> done);
@@ -42,8 +43,11 @@ class EtcdStore final : public Store {
  private:
   void read(std::string request, Revision known, std::function<void(std::optional<Entry>)> done);
   void compact_if_due(Revision written);
+  void check_history(Revision written);
 
   EtcdGateway gateway_;
+  bool may_compact_ = true;  // As far as is known.
+  bool is_overgrown_ = false;
   WorkerPool workers_;
   std::optional<Ticker> renewals_;
 };

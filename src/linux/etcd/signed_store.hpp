@@ -22,6 +22,7 @@ class SignedStore final : public Store {
   void scan(const Scan& scan, std::function<void(std::optional<Page>)> done) override;
   // Needs the full key.
   void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also, Written done) override;
+  bool is_overgrown() const override { return etcd_.is_overgrown(); }
 
   std::string last_error() const { return etcd_.last_error(); }
 

@@ -138,12 +138,13 @@ void run_generation(Node& node, MappedRegion& region) {
   }
 }
 
-// Another machine may have what this one lacks. The words are those of or_fail().
+// Another machine may have what this one lacks.
 bool is_shortage(const std::exception& error) {
   if (typeid(error) == typeid(std::bad_alloc)) return true;
-  const auto is_cause = [&](int code) { return std::string_view(error.what()).ends_with(std::strerror(code)); };
-  if (typeid(error) == typeid(std::system_error)) return is_cause(EAGAIN);  // A thread could not be started.
-  return typeid(error) == typeid(Failure) && std::ranges::any_of(std::array{ENOMEM, ENOSPC, EMFILE, ENFILE}, is_cause);
+  if (typeid(error) == typeid(std::system_error))  // A thread could not be started.
+    return dynamic_cast<const std::system_error&>(error).code() == std::errc::resource_unavailable_try_again;
+  const auto* call = dynamic_cast<const FailedCall*>(&error);
+  return call != nullptr && std::ranges::count(std::array{ENOMEM, ENOSPC, EMFILE, ENFILE}, call->error) > 0;
 }
 
 std::atomic<pid_t> owes_last_words = 0;  // Not a copy of it, and only once.

@@ -23,17 +23,22 @@ Dialer::Dialer(EventLoop& loop, Resolver& resolver, DialQueue& queue, const Clus
   give_up_after(kTurnTimeout, "too many connections to it are being made");
   ticket_ = queue.join(address, lane, step_.guard([this, &resolver, address] {
     give_up_after(kResolveTimeout, "the name server did not answer");
-    resolver.resolve(address, step_.guard([this](const std::optional<SocketAddress>& found) { connect(found); }));
+    resolver.resolve(address, step_.guard([this](const std::vector<SocketAddress>& found) {
+      addresses_ = found;
+      connect("the host is unknown");
+    }));
   }));
 }
 
-void Dialer::connect(const std::optional<SocketAddress>& address) {
-  if (!address) return finish({}, "the host is unknown");
-  socket_ = start_connect(*address);
-  if (!socket_) return finish({}, error_text());
+void Dialer::connect(const std::string& last_error) {
+  if (tried_ == addresses_.size()) return finish({}, last_error);
+  watch_ = {};
+  socket_ = start_connect(addresses_[tried_++]);
+  if (!socket_) return connect(error_text());
+  raced_ = tried_;
   await_connection();
   give_up_after(kConnectTimeout, "the host did not answer");
-  race_after(kFirstRace, *address);
+  race_after(kFirstRace);
 }
 
 void Dialer::await_connection() {
@@ -41,11 +46,11 @@ void Dialer::await_connection() {
 }
 
 // The first socket stays in the race, so a peer that is merely far away is reached no later.
-void Dialer::race_after(Duration wait, const SocketAddress& address) {
-  loop_.after(wait, step_.guard([this, wait, address] {
-    race_after(2 * wait, address);
+void Dialer::race_after(Duration wait) {
+  loop_.after(wait, step_.guard([this, wait] {
+    race_after(2 * wait);
     rival_watch_ = {};
-    rival_ = start_connect(address);
+    rival_ = start_connect(addresses_[raced_++ % addresses_.size()]);
     if (!rival_) return;
     rival_watch_ = loop_.watch(rival_.get(), EPOLLOUT, [this](std::uint32_t) {
       const bool has_won = connect_error(rival_) == 0;
@@ -59,8 +64,9 @@ void Dialer::race_after(Duration wait, const SocketAddress& address) {
 }
 
 void Dialer::on_ready() {
-  if (!std::exchange(connected_, true)) {
-    if (const int error = connect_error(socket_)) return finish({}, error_text(error));
+  if (!connected_) {
+    if (const int error = connect_error(socket_)) return connect(error_text(error));
+    connected_ = true;
     watch_.set_events(EPOLLIN);
     rival_watch_ = {};
     rival_ = {};
@@ -68,6 +74,9 @@ void Dialer::on_ready() {
   }
   try {
     if (!shake_hands()) return;
+  } catch (const Rejected& error) {
+    rejection_ = error.why;
+    return finish({}, error.what());
   } catch (const Malformed& error) {
     return finish({}, error.what());
   }

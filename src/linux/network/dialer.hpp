@@ -1,7 +1,7 @@
 // Takes an address to an authenticated socket: resolve, connect, handshake.
 //
 // TCP repeats a lost first packet only after a second, and a machine that takes over a failed one's work is dialled by
-// hundreds at once. So while there is no answer, a second socket tries too.
+// hundreds at once. So while there is no answer, a second socket tries too. The tries go round a name's addresses.
 #pragma once
 
 #include "linux/network/dial_queue.hpp"
@@ -19,10 +19,11 @@ class Dialer {
          Lane lane, Done done);
 
   const std::optional<SessionKeys>& keys() const { return keys_; }  // If the listener asked to encrypt.
+  Rejection rejection() const { return rejection_; }
 
  private:
-  void connect(const std::optional<SocketAddress>& address);
-  void race_after(Duration wait, const SocketAddress& address);
+  void connect(const std::string& last_error);
+  void race_after(Duration wait);
   void await_connection();
   void on_ready();
   bool shake_hands();
@@ -33,6 +34,9 @@ class Dialer {
   ClusterKey key_;
   Lane lane_;
   Done done_;
+  std::vector<SocketAddress> addresses_;
+  std::size_t tried_ = 0;  // Of those, by the first socket,
+  std::size_t raced_ = 0;  // and how far the second has gone round.
   Fd socket_;
   Watch watch_;
   Fd rival_;
@@ -42,6 +46,7 @@ class Dialer {
   Digest secret_ = random_digest();
   handshake::Response response_;
   std::optional<SessionKeys> keys_;
+  Rejection rejection_ = Rejection::none;
   Incoming<handshake::Verdict> verdict_;
   DialQueue::Ticket ticket_;
   Lifetime step_;  // Renewed with each step, which cancels the last one's timeout.

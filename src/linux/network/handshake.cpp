@@ -2,24 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "core/cipher_mismatch.hpp"
-
 namespace tidelock {
 namespace {
 
-constexpr std::string_view kWrongKey = "wrong key";
-constexpr std::string_view kWrongVersion = "wire version mismatch";
-constexpr std::string_view kPlainPeer = "the peer does not encrypt";
+constexpr std::string_view kCipherAdvice = "start no agent with --no-encrypt, or else all of them";
 constexpr const char* kPlainVariable = "TIDELOCK_NO_ENCRYPT";
 
 bool is_plain_agent = false;
 
 }  // namespace
-
-bool is_refusal(std::string_view close_reason) {
-  return close_reason.starts_with(kWrongKey) || close_reason.starts_with(kWrongVersion) ||
-         close_reason.starts_with(kPlainPeer);
-}
 
 void allow_plain_peers(bool allow) {
   is_plain_agent = allow;
@@ -55,20 +46,25 @@ std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, con
 
 void check_encrypts(const Challenge& challenge) {
   // Such a peer would refuse to dial back.
-  if (challenge.encrypt != 0 && is_plain_agent) throw Malformed(fmt::format("the peer encrypts; {}", kCipherMismatch));
+  if (challenge.encrypt != 0 && is_plain_agent)
+    throw Rejected(Rejection::cipher_mismatch, fmt::format("the peer encrypts; {}", kCipherAdvice));
   if (challenge.encrypt != 0) return;
   // Lets a client talk to agents that have --no-encrypt; its own gain was not measured. Off, since an impostor could
   // then ask for no cipher. Set it only for such a cluster. See journal/bugs/214-local-user-takes-over.md.
   const char* allowed = std::getenv(kPlainVariable);  // NOLINT(*mt-unsafe)
   if (allowed != nullptr && allowed == std::string_view("1")) return;
-  throw Malformed(fmt::format("{}; {}, and give clients {}=1", kPlainPeer, kCipherMismatch, kPlainVariable));
+  throw Rejected(Rejection::cipher_mismatch,
+                 fmt::format("the peer does not encrypt; {}, and give clients {}=1", kCipherAdvice, kPlainVariable));
 }
 
 Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret) {
   well_formed(challenge.preamble.magic == Preamble{}.magic, "the peer is not a Tidelock agent");
   if (challenge.preamble.version != kWireVersion) {
-    throw Malformed(fmt::format("{}: the peer speaks version {} and this program {}; install one release everywhere",
-                                kWrongVersion, challenge.preamble.version, kWireVersion));
+    throw Rejected(
+        Rejection::wrong_version,
+        fmt::format(
+            "wire version mismatch: the peer speaks version {} and this program {}; install one release everywhere",
+            challenge.preamble.version, kWireVersion));
   }
   Response response{.lane = lane,
                     .may_write = key.may_write(),
@@ -82,7 +78,7 @@ std::optional<SessionKeys> confirm(const ClusterKey& key, const Challenge& chall
   const Transcript said(challenge, response, verdict.nonce);
   if (!equal_in_constant_time(verdict.signature, key.sign("listener", bytes_of(said))) ||
       !(key.may_write() || key.is_certified("listener", bytes_of(said), verdict.certificate))) {
-    throw Malformed(fmt::format("{}: the peer holds another; use the cluster's key file", kWrongKey));
+    throw Rejected(Rejection::wrong_key, "wrong key: the peer holds another; use the cluster's key file");
   }
   if (challenge.encrypt == 0) return std::nullopt;
   const auto keys = agree(secret, verdict.nonce, said, true);

@@ -11,6 +11,7 @@
 
 #include <optional>
 
+#include "core/error.hpp"
 #include "core/network.hpp"
 #include "linux/keys/cipher.hpp"
 #include "linux/keys/cluster_key.hpp"
@@ -20,9 +21,10 @@ namespace tidelock {
 inline constexpr std::uint8_t kWireVersion = 12;
 inline constexpr std::size_t kLaneCount = static_cast<std::size_t>(Lane::shared_log) + 1;
 
-// Whether a connection closed for a reason that another try cannot cure: a wrong key, another wire version, or a peer
-// that does not encrypt.
-bool is_refusal(std::string_view close_reason);
+struct Rejected : Malformed {
+  Rejected(Rejection why, const std::string& reason) : Malformed(reason), why(why) {}
+  Rejection why;
+};
 
 // Without encryption nothing ties a connection to its handshake, so whoever is dialled can pass the proof on, and take
 // the dialer's place. It takes TIDELOCK_NO_ENCRYPT=1 to risk that. This sets it, for child processes too, so call it
@@ -65,7 +67,7 @@ struct Admission {
   std::optional<SessionKeys> keys;
 };
 
-// Throws Malformed if the listener does not encrypt, and that has not been allowed.
+// Throws Rejected if the listener does not encrypt, and that has not been allowed.
 void check_encrypts(const Challenge& challenge);
 
 // The dialer's two steps, with one fresh `secret` for both. They throw Malformed, with the reason for closing.

@@ -83,9 +83,8 @@ ConnectionPtr SideThread::dial_for(EventLoop& owner, const ClusterKey& key, cons
     const std::uint64_t id = ++last_dial_;
     loop_.post([this, id, key, address, lane, dialed] {
       const auto done = [this, id, dialed](Fd socket, const std::string& reason) {
-        owner_.post([dialed, socket = std::make_shared<Fd>(std::move(socket)), keys = dialers_.at(id).keys(), reason] {
-          dialed(std::move(*socket), keys, reason);
-        });
+        owner_.post([dialed, socket = std::make_shared<Fd>(std::move(socket)), keys = dialers_.at(id).keys(), reason,
+                     why = dialers_.at(id).rejection()] { dialed(std::move(*socket), keys, reason, why); });
       };
       dialers_.try_emplace(id, loop_, resolver_, dials_, key, address, lane, done);
     });

@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstring>
 
@@ -45,37 +46,41 @@ Address HostPort::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
 }
 
-std::optional<SocketAddress> look_up(const HostPort& name, int flags) {
+std::vector<SocketAddress> look_up_all(const HostPort& name, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (getaddrinfo(name.host.c_str(), std::to_string(name.port).c_str(), &hints, &list) != 0) return {};
-  // Both ends prefer IPv4, so that they agree on what a name such as localhost means.
-  const addrinfo* chosen = list;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = list;
-  SocketAddress address{.size = chosen->ai_addrlen};
-  std::memcpy(&address.storage, chosen->ai_addr, address.size);
+  std::vector<SocketAddress> found;
+  for (const addrinfo* each = list; each != nullptr; each = each->ai_next)
+    std::memcpy(&found.emplace_back(SocketAddress{.size = each->ai_addrlen}).storage, each->ai_addr, each->ai_addrlen);
   freeaddrinfo(list);
-  return address;
+  // Both ends prefer IPv4, so that they agree on what a name such as localhost means.
+  std::ranges::stable_partition(found, [](const SocketAddress& each) { return each.storage.ss_family == AF_INET; });
+  return found;
+}
+
+std::optional<SocketAddress> look_up(const HostPort& name, int flags) {
+  const std::vector<SocketAddress> found = look_up_all(name, flags);
+  return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
 void Resolver::resolve(const Address& address, Done done) {
-  const auto answer = [&](const std::optional<SocketAddress>& found) {
+  const auto answer = [&](const std::vector<SocketAddress>& found) {
     loop_.post([found, done = std::move(done)] { done(found); });
   };
   const auto name = HostPort::parse(address);
   if (!name) return answer({});
-  if (const auto numeric = look_up(*name, AI_NUMERICHOST)) return answer(numeric);
+  if (const auto numeric = look_up_all(*name, AI_NUMERICHOST); !numeric.empty()) return answer(numeric);
 
   // An old answer is used while a new one is sought, so a name server that is down costs nothing.
   Entry& entry = cache_[address];
-  entry.address ? answer(entry.address) : entry.waiting.push_back(std::move(done));
+  entry.addresses.empty() ? entry.waiting.push_back(std::move(done)) : answer(entry.addresses);
   if (loop_.now() < entry.expiry) return;
   entry.expiry = kNever;
-  workers_.submit([name] { return look_up(*name, 0); },
-                  [this, &entry](const std::optional<SocketAddress>& found) {
-                    if (found) entry.address = found;
-                    entry.expiry = entry.address ? loop_.now() + kNameLifetime : Time{};
+  workers_.submit([name] { return look_up_all(*name, 0); },
+                  [this, &entry](const std::vector<SocketAddress>& found) {
+                    if (!found.empty()) entry.addresses = found;
+                    entry.expiry = entry.addresses.empty() ? Time{} : loop_.now() + kNameLifetime;
                     for (const Done& waiter : std::exchange(entry.waiting, {})) waiter(found);
                   });
 }
@@ -89,7 +94,8 @@ Fd listen_on(const Address& address) {
   const auto name = HostPort::parse(address);
   if (!name) throw BadInput(fmt::format("cannot listen on '{}': write it as HOST:PORT", address));
   const auto found = look_up(*name, AI_PASSIVE);
-  if (!found) throw BadInput(fmt::format("cannot listen on {}: the host is unknown", address));
+  // The name server may not be up yet, and a service that exits for bad input is not started again.
+  if (!found) throw Failure(fmt::format("cannot listen on {}: the host is unknown", address));
   Fd fd = open_socket(*found);
   if (fd && bind(fd.get(), found->get(), found->size) == 0 && listen(fd.get(), SOMAXCONN) == 0) return fd;
   const std::string reason = errno == EADDRINUSE ? "the port is already in use; choose another" : error_text();

@@ -29,20 +29,21 @@ struct SocketAddress {
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
-// May block. `flags` are getaddrinfo's.
+// These may block. `flags` are getaddrinfo's.
+std::vector<SocketAddress> look_up_all(const HostPort& name, int flags);
 std::optional<SocketAddress> look_up(const HostPort& name, int flags);
 
 // Looks names up without holding up the loop.
 class Resolver {
  public:
-  using Done = std::function<void(std::optional<SocketAddress>)>;
+  using Done = std::function<void(const std::vector<SocketAddress>&)>;
   explicit Resolver(Loop& loop) : loop_(loop), workers_(loop, "resolve", 4) {}
   // Never calls back inside the call.
   void resolve(const Address& address, Done done);
 
  private:
   struct Entry {
-    std::optional<SocketAddress> address;
+    std::vector<SocketAddress> addresses;
     Time expiry{};
     std::vector<Done> waiting;
   };

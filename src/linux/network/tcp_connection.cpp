@@ -28,6 +28,7 @@ TcpConnection::TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& que
   dialer_ =
       std::make_unique<Dialer>(loop, resolver, queue, key, address, lane, [this](Fd socket, const std::string& reason) {
         const auto keys = dialer_->keys();
+        rejection = dialer_->rejection();
         dialer_.reset();
         socket ? start(std::move(socket), keys) : close(reason);
       });
@@ -36,10 +37,12 @@ TcpConnection::TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& que
 TcpConnection::TcpConnection(EventLoop& loop, bool may_write,
                              const std::function<std::shared_ptr<void>(const Dialed&)>& dial)
     : loop_(loop), may_write_(may_write) {
-  far_dial_ = dial(life_.guard([this](Fd socket, const std::optional<SessionKeys>& keys, const std::string& reason) {
-    far_dial_.reset();
-    socket ? start(std::move(socket), keys) : close(reason);
-  }));
+  far_dial_ = dial(
+      life_.guard([this](Fd socket, const std::optional<SessionKeys>& keys, const std::string& reason, Rejection why) {
+        rejection = why;
+        far_dial_.reset();
+        socket ? start(std::move(socket), keys) : close(reason);
+      }));
 }
 
 TcpConnection::~TcpConnection() {

@@ -16,7 +16,8 @@ class TcpConnection final : public Endpoint {
   TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& queue, const ClusterKey& key, const Address& address,
                 Lane lane);
   // One that `dial` has somebody else make, for as long as what it returns is kept.
-  using Dialed = std::function<void(Fd socket, const std::optional<SessionKeys>& keys, const std::string& reason)>;
+  using Dialed =
+      std::function<void(Fd socket, const std::optional<SessionKeys>& keys, const std::string& reason, Rejection)>;
   TcpConnection(EventLoop& loop, bool may_write, const std::function<std::shared_ptr<void>(const Dialed&)>& dial);
   ~TcpConnection() override;
 

@@ -43,12 +43,18 @@ class Fd {
 
 inline std::string error_text(int error = errno) { return std::generic_category().message(error); }
 
+struct FailedCall : Failure {
+  FailedCall(std::string_view action, int error)
+      : Failure("cannot " + std::string(action) + ": " + error_text(error)), error(error) {}
+  int error;
+};
+
 // Passes on a system call's result, or throws the Failure "cannot <action>: <reason>".
 template <class Result>
 Result or_fail(Result result, std::string_view action) {
   if (result >= 0) return result;
-  const std::string reason = error_text();
-  throw Failure("cannot " + std::string(action) + ": " + reason);
+  const int error = errno;
+  throw FailedCall(action, error);
 }
 
 struct Pipe {

@@ -74,7 +74,9 @@ pid_t spawn(const ProcessOptions& options) {
   launch.argv.push_back(nullptr);
   for (const std::string& setting : options.environment)
     launch.environment.push_back(const_cast<char*>(setting.c_str()));
-  for (char** setting = environ; *setting != nullptr; ++setting) launch.environment.push_back(*setting);
+  for (char** setting = environ; *setting != nullptr; ++setting) {
+    if (options.inherits == nullptr || options.inherits(*setting)) launch.environment.push_back(*setting);
+  }
   launch.environment.push_back(nullptr);
   launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,
                 log ? log.get() : STDERR_FILENO};
@@ -87,7 +89,7 @@ pid_t spawn(const ProcessOptions& options) {
   int error = 0;
   if (read(report.reading.get(), &error, sizeof error) <= 0) return pid;
   waitpid(pid, nullptr, 0);
-  throw Failure(fmt::format("cannot {}: {}", action, error_text(error)));
+  throw FailedCall(action, error);
 }
 
 // That field of the process's status, or `otherwise` if it cannot be read.

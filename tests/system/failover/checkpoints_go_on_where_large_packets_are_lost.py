@@ -7,7 +7,6 @@ of over 1,500 bytes to and from the others, as when its switch is restarted with
 Right: the node moves, and trimming goes on. Seen: nothing more is trimmed for as long as that lasts, under a clean
 status. With --control the machine loses the small packets too."""
 # Bug: 2205
-# Open: always
 import os
 import shutil
 import subprocess

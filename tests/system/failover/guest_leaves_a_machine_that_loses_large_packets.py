@@ -7,7 +7,6 @@ bytes to and from the others, as when its switch is restarted without jumbo fram
 Right: the guest goes to another machine. Seen: it saves nothing more for as long as that lasts. With --control the
 machine loses the small packets too."""
 # Bug: 2204
-# Open: always
 import os
 import shutil
 import subprocess

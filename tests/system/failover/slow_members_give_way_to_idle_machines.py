@@ -6,7 +6,6 @@ One feed is recorded on four machines. The two that follow its head then each re
 Right: the fourth takes the place of one, and the feed keeps its rate. Seen: both stay, and the feed falls behind for as
 long as that lasts. With --control only one of them is slow."""
 # Bug: 2100
-# Open: always
 import os
 import shutil
 import subprocess

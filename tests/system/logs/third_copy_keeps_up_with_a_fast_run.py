@@ -3,6 +3,7 @@
 
 That takes 36 GB in $TMPDIR and minutes of heavy writing, which would upset the tests beside it. So it runs only with TIDELOCK_GIANTS=1, and is otherwise skipped."""
 # Bug: 274
+# Open: by timing
 import os, subprocess, sys
 
 if os.environ.get("TIDELOCK_GIANTS") != "1": print("not run, without TIDELOCK_GIANTS=1"); sys.exit(77)

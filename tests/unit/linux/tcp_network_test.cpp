@@ -43,6 +43,10 @@ struct Tcp : testing::Test {
     EXPECT_TRUE(run_until(loop, [&] { return !peer.reason.empty(); }));
     return peer.reason;
   }
+  Rejection await_rejection(const Peer& peer) {
+    await_close(peer);
+    return peer.connection->rejection;
+  }
 
   EventLoop loop;
   ClusterKey key = ClusterKey::parse(new_key_file());
@@ -200,8 +204,8 @@ TEST_P(EitherWay, AMalformedMessageClosesBothEnds) {
 
 TEST_P(EitherWay, ALaneThatNobodyServesIsClosed) {
   network.serve(Lane::log, {});
-  EXPECT_FALSE(is_refusal(await_close(Peer(dial(Lane::log)))));
-  EXPECT_FALSE(is_refusal(await_close(Peer(dial(Lane::control)))));
+  EXPECT_EQ(await_rejection(Peer(dial(Lane::log))), Rejection::none);
+  EXPECT_EQ(await_rejection(Peer(dial(Lane::control))), Rejection::none);
 }
 
 TEST_F(Tcp, ADialToOneselfCopiesNothing) {
@@ -231,7 +235,7 @@ TEST_F(Tcp, ALaneCanBeServedOnAnotherThread) {
 
 TEST_F(Tcp, AWrongKeyIsRefusedForGood) {
   TcpNetwork stranger(loop, ClusterKey::parse(new_key_file()));
-  EXPECT_TRUE(is_refusal(await_close(Peer(stranger.dial(address(), Lane::log)))));
+  EXPECT_EQ(await_rejection(Peer(stranger.dial(address(), Lane::log))), Rejection::wrong_key);
   EXPECT_TRUE(accepted.empty());
 }
 
@@ -246,7 +250,7 @@ TEST_F(Tcp, AReadOnlyKeyConnectsButMayNotWrite) {
 
 TEST_F(Tcp, APeerThatDoesNotEncryptIsRefusedUnlessThatIsAllowed) {
   listener.waive_encryption();
-  EXPECT_TRUE(is_refusal(await_close(Peer(network.dial(address(), Lane::log)))));
+  EXPECT_EQ(await_rejection(Peer(network.dial(address(), Lane::log))), Rejection::cipher_mismatch);
   EXPECT_TRUE(accepted.empty());
   allow_plain_peers(true);
   const Peer client(network.dial(address(), Lane::log));

@@ -180,9 +180,9 @@ TEST(Handshake, EachConnectionAndDirectionHasAKeyOfItsOwn) {
 }
 
 TEST(Handshake, AnotherWireVersionIsARefusalThatNamesIt) {
-  const std::string reason = error_of<Malformed>([] { respond(key_of('a'), {{.version = 99}}, Lane::log); });
-  EXPECT_THAT(reason, HasSubstr("version 99"));
-  EXPECT_TRUE(is_refusal(reason));
+  EXPECT_THAT([] { respond(key_of('a'), {{.version = 99}}, Lane::log); },
+              testing::Throws<Rejected>(testing::AllOf(testing::Field(&Rejected::why, Rejection::wrong_version),
+                                                       testing::Property(&Rejected::what, HasSubstr("version 99")))));
 }
 
 TEST(ClusterKey, AShortOrMissingFileIsBadInput) {
