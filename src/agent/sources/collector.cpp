@@ -33,7 +33,8 @@ Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOp
       next_(acked_),
       last_round_(access, feed),
       finder_(access, feed),
-      other_wrote_at_(options_.sender.token == 0 ? access.loop.now() : -kNever),
+      // Another writer may be at work, or machines with an earlier run's samples may be about to be listed.
+      other_wrote_at_(options_.sender.token == 0 || next_ == 0 ? access.loop.now() : -kNever),
       heard_at_(access.loop.now()),
       ticked_at_(heard_at_),
       ticker_(access.loop, kTickPeriod, [this] { tick(); }) {
@@ -274,6 +275,7 @@ Round Collector::flag_end() {
     // Its receiver may have been closed in favour of one that this does not know of.
     const FeedList& list = supplier.list();
     if (list.sequence > list_.sequence && !std::ranges::includes(list_.machines, list.machines)) return 0;
+    if (!supplier.is_known_from(byte_of(next_))) return 0;  // This has gone back since it asked.
     denied = std::min(denied, supplier.denied_end());
     offered = std::min(offered, supplier.first_offered(lacking));
     silent_for = std::min(silent_for, supplier.silent_for());

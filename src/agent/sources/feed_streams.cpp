@@ -57,6 +57,15 @@ void FeedStreams::listen(const StreamJob& job, Round end, bool can_share_its_por
   look();
 }
 
+void FeedStreams::take_up(const StreamJob& job, Round end) {
+  const StreamId stream = streams_.name_of(job);
+  const ByteSet samples =
+      streams_.look(stream).held.within(ByteSpan{logged_end(), first_byte_of(end, layout().frame_bytes)});
+  if (samples.empty() || entries_.contains(stream)) return;
+  entries_[stream] = {{access_.directory.run, feed_, {logged_end(), samples.end()}}, Use::ended};
+  streams_.mark(stream, entries_.at(stream).mark);
+}
+
 void FeedStreams::stop_listening() {
   present_.reset();
   for (auto& [stream, entry] : entries_) close(stream, entry);

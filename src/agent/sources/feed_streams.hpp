@@ -21,6 +21,8 @@ class FeedStreams {
   // once if the two cannot both listen. Both calls are idempotent.
   void listen(const StreamJob& job, Round end, bool can_share_its_port);
   void stop_listening();
+  // Bookmarks the samples that this machine has of that job for another run, if this feed lacks them.
+  void take_up(const StreamJob& job, Round end);
   // A receiver goes on for a moment after its run is stopped. No more than so many rounds are taken for that moment.
   void allow_last_moment(Round rounds) { last_moment_ = rounds; }
   void follow(FeedList list) { list_ = std::move(list); }

@@ -61,7 +61,7 @@ void Receivers::follow(const std::shared_ptr<const Graph>& graph) {
     if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
     if (plan_.listing(id, access_.self) || plan_.logs[id].tail.head() == access_.self) feed_of(id);
   }
-  if (!feeds_.empty() && graph && !graph_) {
+  if (graph && !graph_ && !plan_.options.sources.empty() && (!feeds_.empty() || !streams_->list().empty())) {
     graph_ = graph;
     start_ = start_time_of(*graph);
     access_.loop.offload([graph] { return sampling_of(*graph); }, life_.guard([this](const Sampling& sampling) {
@@ -88,7 +88,19 @@ void Receivers::note_other_runs(const ClusterMap& map) {
   }
 }
 
+// What an earlier run has kept can so be logged to a new one. The report of it gets this machine listed.
+void Receivers::take_up_streams() {
+  if (!sampling_ || !plan_.under_way() || std::exchange(taken_up_for_, plan_.submission) == plan_.submission) return;
+  const std::vector<StreamId> streams = streams_->list();
+  for (const auto& [id, source] : plan_.options.sources) {
+    if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
+    const StreamJob job = job_of(id);
+    if (std::ranges::count(streams, streams_->name_of(job)) > 0) feed_of(id).own.take_up(job, plan_.options.rounds);
+  }
+}
+
 void Receivers::look() {
+  take_up_streams();
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     auto& [id, feed] = *next++;
     feed.closed_since = takes_input(plan_, id) ? kNever : std::min(feed.closed_since, access_.loop.now());

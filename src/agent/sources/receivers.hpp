@@ -49,6 +49,7 @@ class Receivers {
   Feed& feed_of(LogId id);
   FeedList list_of(LogId id) const;
   StreamJob job_of(LogId id) const;
+  void take_up_streams();
   void look();
   void steer_stream(LogId id, Feed& feed);
   void steer_collector(LogId id, Feed& feed);
@@ -62,6 +63,7 @@ class Receivers {
   std::shared_ptr<const Graph> graph_;  // Once a feed needs it.
   std::optional<Sampling> sampling_;
   std::optional<std::int64_t> start_;
+  std::uint64_t taken_up_for_ = 0;  // The submission.
   std::vector<Rival> rivals_;
   std::map<LogId, Feed> feeds_;
   Sessions<Session> sessions_;

@@ -87,6 +87,7 @@ void Supplier::take(const Pulled& pulled, const std::vector<SampleSpan>& samples
   heard_at_ = access_.loop.now();
   unanswered_for_ = 0s;
   answered_after_ = question.heard_end;
+  known_from_ = question.from;
   untold_.remove({0, question.sound_end});
   list_ = pulled.list;
   std::erase_if(streams_, [&](const auto& known) {

@@ -45,6 +45,8 @@ class Supplier {
   bool is_awaited() const;
   bool is_in_touch() const { return connection_ != nullptr; }
   Round denied_end() const;  // It will get no more below this byte, or is excused.
+  // Whether it has said what it holds from this byte on, or is excused.
+  bool is_known_from(Round byte) const { return known_from_ <= byte || is_excused(); }
   Round first_offered(const ByteSet& lacking) const;
   // The shortest silence of its streams: kNever if none listens, and 0 if any may be hearing.
   Duration silent_for() const;
@@ -77,6 +79,7 @@ class Supplier {
   Time heard_at_{};  // Or when it was asked.
   Duration unanswered_for_{};
   std::optional<Round> answered_after_;  // The `heard_end` of the last question that it answered.
+  Round known_from_ = 0;
   std::map<StreamId, Stream> streams_;
   FeedList list_;
   ByteSet untold_;  // See Pull::sound.

@@ -49,7 +49,8 @@ struct Receiving : SmallRun {
     const auto reaches = [this](const SimMachine& to, ByteSpan packet) {
       return !lost_at[to.computer().name()].overlaps(packet);
     };
-    for (const LogSpec& feed : graph.feeds) sky->add(feed.name, {kBytesPerS, kPacketBytes, .reaches = reaches});
+    for (const LogSpec& feed : graph.feeds)
+      sky->add(feed.name, {.bytes_per_s = kBytesPerS, .packet_bytes = kPacketBytes, .reaches = reaches});
     set_up();
     world.run_for(15s);
   }
@@ -257,6 +258,30 @@ TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {
   world.run_for(10s);
   EXPECT_LT(lag(), 300ms);
   EXPECT_FALSE(flagged().overlaps(backlog));
+}
+
+TEST_F(Receiving, WhatAStoppedRunKeptIsLoggedToANewOne) {
+  begin("abcde");
+  SimMachine& holder = twin();
+  const ByteSpan backlog = soon(100ms, 5s);
+  holder.computer().kill_all();
+  world.run_for(3s);
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &holder) lose(each, backlog);
+  }
+  const ByteSpan only_there = soon(100ms, 2s).within(backlog);
+  world.run_for(3s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  world.run_for(1s);
+  holder.start();
+  world.run_for(20s);
+  for (auto& [feed, source] : options.sources) source.standby = false;
+  ASSERT_TRUE(cluster.submit(graph, options, 60s, "next"));
+  world.run_for(10s);
+  const Rounds rounds{only_there.first / kFrameBytes + 1, only_there.end / kFrameBytes};
+  const std::string bytes = read(kFeed, rounds);
+  EXPECT_EQ(bytes.size(), rounds.count() * kFrameBytes);
+  EXPECT_EQ(std::ranges::count(bytes, '\x80'), 0);
 }
 
 TEST_F(Receiving, ADeletedRunKeepsNoSamples) {
