@@ -33,14 +33,11 @@ Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOp
       next_(acked_),
       last_round_(access, feed),
       finder_(access, feed),
-      // Another writer may be at work, or machines with an earlier run's samples may be about to be listed.
-      other_wrote_at_(options_.sender.token == 0 || next_ == 0 ? access.loop.now() : -kNever),
       heard_at_(access.loop.now()),
       ticked_at_(heard_at_),
       ticker_(access.loop, kTickPeriod, [this] { tick(); }) {
   add_supplier(access_.self);
   access_.loop.post(life_.guard([this] { tick(); }));
-  if (options_.flag_silent > 0s && next_ > 0) look_for_old_flags();
 }
 
 // Or the antennas that died one by one would pass for half of the array that has stopped together.
@@ -113,6 +110,11 @@ void Collector::go_on_from(Round round) {
 }
 
 void Collector::open() {
+  if (!std::exchange(has_opened_, true)) {
+    // Another writer may be at work, or machines with an earlier run's samples may be about to be listed.
+    if (options_.sender.token == 0 || next_ == 0) other_wrote_at_ = access_.loop.now();
+    if (options_.flag_silent > 0s && next_ > 0) look_for_old_flags();
+  }
   writer_.emplace(access_, feed_, next_, kWindowBytes, options_.sender);
   writer_->on_acked = [this](const Acked& acked) { note_acked(acked); };
   writer_->on_refused = [this](const Refused& refused) {
@@ -305,7 +307,7 @@ void Collector::push() {
     samples_.erase(samples_.begin());
 }
 
-// A claim stands until the log has passed it, since the head would take an earlier one for another writer's.
+// A claim never moves on until the log has passed it, since the head would take the old one for another writer's.
 void Collector::claim() {
   const Time now = access_.loop.now();
   const Round next_byte = byte_of(next_);
@@ -322,8 +324,9 @@ void Collector::claim() {
       if (is_late && !has_stopped && (has_rival || claim_ == next_)) first = next_byte;
     }
   }
-  const bool is_pushed = claim_ >= acked_ && claim_ < next_;
-  if (!is_pushed) claim_ = first < byte_of(end_) ? std::optional(first / frame_bytes()) : std::nullopt;
+  if (claim_ < acked_) claim_.reset();
+  if (first >= byte_of(end_) && claim_) return;  // It lapses at the head, unless this sends something.
+  if (first < byte_of(end_)) claim_ = std::min(claim_.value_or(kForever), first / frame_bytes());
   writer_->claim(claim_);
 }
 

@@ -85,6 +85,7 @@ class Collector {
   std::optional<Round> heard_end_;  // The byte up to which some stream has got.
   std::optional<LogWriter> writer_;
   std::optional<Round> claim_;
+  bool has_opened_ = false;
   bool lacks_end_ = false;  // It was refused, and must find where to go on from.
   std::uint64_t conflicts_ = 0;
   std::string notice_;
@@ -93,7 +94,7 @@ class Collector {
   LogReader finder_;
   bool is_finding_ = false;
   Time found_at_ = -kNever;
-  Time other_wrote_at_;
+  Time other_wrote_at_ = -kNever;
   Time heard_at_;
   Time ticked_at_;
   Ticker ticker_;

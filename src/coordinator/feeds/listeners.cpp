@@ -84,10 +84,18 @@ class Listeners::Step {
     memory_.mark.reset();
   }
 
-  void unlist(bool is_covered) {
+  // A machine that is down may only be cut off, and the fault that did that may have taken the others' packets too.
+  void unlist(bool is_whole, std::span<const MachineId> covering) {
+    const bool is_heard =
+        std::ranges::any_of(covering, [&](MachineId id) { return on(id).reception == Reception::hearing; });
+    std::erase_if(memory_.down_at, [&](const auto& entry) { return is_up(entry.first); });
     std::erase_if(list_, [&](const auto& entry) {
       const auto [id, listing] = entry;
-      if (!is_up(id)) return is_covered || reports_.cluster().standing(id) == Standing::forgotten;
+      if (!is_up(id)) {
+        const Time down_at = memory_.down_at.try_emplace(id, now_).first->second;
+        const bool is_covered = is_heard && memory_.caught_up_at > down_at + 2 * kProof;
+        return is_whole || is_covered || reports_.cluster().standing(id) == Standing::forgotten;
+      }
       return listing == Listing::closing && reports_.current(id) != nullptr && !reports_.current(id)->loading &&
              on(id).reception == Reception::closed && on(id).unlogged_bytes == 0;
     });
@@ -299,7 +307,7 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
     const bool is_whole = progress.committed(feed) >= plan.options.rounds;
     step.follow_hearing();
     step.follow_log(progress.committed(feed));
-    step.unlist(is_whole || !covering(feed).empty());
+    step.unlist(is_whole, covering(feed));
     if (plan.has_receiver(feed) && is_logging(plan.state) && !is_whole) {
       step.keep_listening();
     } else {

@@ -51,6 +51,7 @@ class Listeners {
     // Since when each listener has heard, but for short silences that all had.
     std::map<MachineId, Time> hears_since;
     MachineId restarting = kNoMachine;
+    std::map<MachineId, Time> down_at;
     MachineId on_trial = kNoMachine;  // Listed by this coordinator beside enough others, and never seen to hear.
   };
 

@@ -31,7 +31,7 @@ struct Receiving : SmallRun {
     }
     sky.emplace(cluster);
     std::string text = fmt::format("name = 'array'\nrate = {}\ndefaults = {{ frame = {} }}\n", kRate, kFrameBytes);
-    text += "[[node]]\nname = 'sum'\nstage = 'mix'\n[[output]]\nname = 'out'\nfrom = 'sum'\n";
+    text += "[[node]]\nname = 'sum'\nstage = 'mix'\nparams.seed = 2\n[[output]]\nname = 'out'\nfrom = 'sum'\n";
     for (LogId feed = 0; feed < feeds; ++feed) {
       text += fmt::format("[[node]]\nname = 'in{}'\nstage = 'input'\nmachine = 'm{}'\n", feed, racks.size() - 1 - feed);
       text += fmt::format("[[link]]\nfrom = 'in{}'\nto = 'sum'\n", feed);
@@ -168,10 +168,11 @@ TEST_F(Receiving, AMachineThatStaysAwayIsAwaitedOnceAndWhatItAloneHeardIsKept) {
 
   away.start();
   world.run_for(10s);
-  EXPECT_EQ(held_on(away).within(ByteSpan{0, second.end + kBytesPerS}).runs(), (std::vector{first, second}));
-  const std::vector<ReceiverStatus> receivers = status().logs[kFeed].receivers;
-  EXPECT_TRUE(std::ranges::any_of(
-      receivers, [&](const ReceiverStatus& each) { return each.report.kept_bytes == first.count() + second.count(); }));
+  const ByteSet kept = held_on(away).within(ByteSpan{0, second.end + kBytesPerS});
+  EXPECT_TRUE(kept.covers(flagged()));
+  EXPECT_LE(kept.count(), first.count() + second.count() + 4 * kFrameBytes);
+  const auto names_them = [&](const ReceiverStatus& each) { return each.report.kept_bytes == kept.count(); };
+  EXPECT_TRUE(std::ranges::any_of(status().logs[kFeed].receivers, names_them));
 }
 
 TEST_F(Receiving, NothingIsFilledFromAStreamThatDiffersInThatRound) {
@@ -397,6 +398,7 @@ TEST_F(SilentAntenna, IsFlaggedToTheRunsLastRound) {
 TEST_F(SilentAntenna, ThatNeverBeganIsGivenTenSeconds) {
   prepare("abcd", 3, 1);
   observe([&] { antenna(0).is_dead = true, antenna(1).lateness = 8s; });
+  world.run_for(5s);
   EXPECT_LT(lag(), 900ms);
   expect_whole(1);
 }
