@@ -890,7 +890,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2244: A stage that calls `freopen` on `stderr` crashes](bugs/2244-freopen-on-stderr-crashes.md) **(open)**
 - [2260: A head that was deaf for most of a wait flags what its standby has](bugs/2260-second-outage-of-a-wait-is-flagged-at-once.md)
 - [2261: A guest fails for good if disks return just after a forced seal](bugs/2261-guests-old-version-meets-a-seal-anew.md)
-- [2300: A clock that is an hour early cannot be told from a recording that begins so](bugs/2300-hour-early-source-or-recording.md) **(open)**
+- [2300: A clock that is an hour early cannot be told from a recording that begins so](bugs/2300-hour-early-source-or-recording.md)
 - [2301: A rehearsal's recording that begins over 25 minutes early is flagged](bugs/2301-early-rehearsal-is-flagged.md)
 - [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md) **(open)**
 - [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md)

@@ -4,7 +4,7 @@
 
 **Cause.** Writers of EDV 1 differ by a factor of two, so both readings pass, and nothing looked at where the frame numbers start again.
 
-**Fix.** `radio/vdif/vdif_rate_check` refuses a stream in which two seconds end at the same number, a tenth or more too soon, and none goes further. While a header's lower reading still fits, a recording's frames wait, so none is logged before the refusal.
+**Fix.** `VdifRateCheck` refuses a stream in which two seconds end at the same number, a tenth or more too soon, and none goes further. While a header's lower reading still fits, a recording's frames wait, so none is logged before the refusal.
 
 **Cost.** With the higher reading of EDV 1, the first half second comes late and is held in memory. A recording that really has only the start of each second is refused. If no header states a rate, the one given is believed for the first two seconds.
 

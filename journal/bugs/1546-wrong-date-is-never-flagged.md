@@ -11,11 +11,11 @@
 To wait only for sources that are faster than real time was rejected: it would flag a recording on a slow disk. So would any limit on the time that is left.
 
 **Fix.** The stream alone cannot settle it, but the run can. If that was submitted no later than a minute after its start, by UTC, no recording of it was finished.
-In such a run a source is silent while it is over 25 minutes early, and keeps within 10% of real time (`SourcePace`). A clock that is stuck at one early second is flagged in any run.
+In such a run a source is silent while it is over 25 minutes early, and keeps within 10% of real time (`SourcePace`). A clock that is stuck at one early second is flagged in any run. [`--live`](2300-hour-early-source-or-recording.md) has since taken the place of that class.
 
 **Cost.** A rehearsal with a start in the future [lost a made-up recording](2301-early-rehearsal-is-flagged.md) that began so early and was played in real time. A run that was submitted later [still stalled](1963-wrong-date-stalls-a-late-run.md).
 Both have been narrowed to [what nothing can decide](2300-hour-early-source-or-recording.md).
 
-**Test.** `radio/tests/system/attendant/antenna_with_a_wrong_date_is_flagged.py`, and `SourcePace.*`.
+**Test.** `radio/tests/system/attendant/antenna_with_a_wrong_date_is_flagged.py`.
 
 **Found by** a tester of the fixes to the sources.

@@ -1,6 +1,6 @@
 # 2300: A clock that is an hour early cannot be told from a recording that begins so
 
-**Open.** One source keeps to real time, from between a minute and 12 hours before round 0, while the others have passed that.
+**How it showed.** One source keeps to real time, from between a minute and 12 hours before round 0, while the others have passed that.
 
 | it is | and the run | so |
 |---|---|---|
@@ -15,7 +15,7 @@
 **What was tried.** Both answers. To wait for all stalled [a real night](1546-wrong-date-is-never-flagged.md), and to flag by pace lost [a real recording](1691-slow-early-recording-is-flagged.md).
 To hold the pipe up for a moment would show nothing, since a player catches up just as a socket's buffer does.
 
-**Why it stays.** Mending a row breaks its twin. As it is, only made-up samples are flagged, and a wait loses none.
+**Fix.** The user says which it is, and `SourcePace` is gone. A receiver is live. A command is a recording, and is waited for, unless it has `--live`: it then tells its agent of no progress before round 0. To wait is the default since it loses nothing.
 
 **Test.** `radio/tests/system/attendant/hour_early_source_is_told_from_a_recording.py`
 

@@ -17,6 +17,11 @@ struct Options {
   FrameFlags frames;
 };
 
+CLI::Option* add_live(CLI::App& app, VdifFlags& flags) {
+  return app.add_flag("--live", flags.options.is_live,
+                      "It is no recording, so with a date before round 0 it is silent");
+}
+
 // The frames do not wait for the cluster, and go on whatever becomes of the watch.
 void convert_as_attended_source(radio::VdifOptions stream, const Graph& graph, const SourceJob& job) {
   FlagWatch watch(radio::Correlator::in(graph), job.feeds);
@@ -66,6 +71,7 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->frames.add_to(app);
   options->vdif.add_to(app);
+  add_live(app, options->vdif);
   return [options] { return print_frames(*options); };
 }
 
@@ -76,6 +82,7 @@ FeedFormat::Open define_feed(CLI::App& app) {
   const auto flags = std::make_shared<VdifFlags>();
   auto* chosen = app.add_flag("--vdif")->description("Standard input is VDIF, whose time stamps decide the rounds");
   for (CLI::Option* option : flags->add_to(app)) option->needs(chosen);
+  add_live(app, *flags)->needs(chosen);
   return [flags, chosen](ClientSession& session, LogId feed, Rounds wanted) -> std::unique_ptr<Decoder> {
     if (!*chosen) return nullptr;
     const Graph graph = session.graph();

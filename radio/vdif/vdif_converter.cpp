@@ -346,7 +346,8 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position came_at = std::exchange(input_at_, end);
   if (end <= first_) {
     has_skipped_ |= end > 0;
-    if (options_.on_skipped) options_.on_skipped(end / static_cast<Position>(options_.round_bytes));
+    if (options_.on_skipped && (end > 0 || !options_.is_live))
+      options_.on_skipped(end / static_cast<Position>(options_.round_bytes));
     return;
   }
   if (rivalry_.contradicts(position, values, next_)) {

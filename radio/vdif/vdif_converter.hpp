@@ -37,7 +37,8 @@ struct VdifOptions {
   Duration flag_silent = kNever;
   std::function<bool()> is_spared;  // unless this says that nobody is about to. It is asked at each tick of the wait.
   std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
-  bool trusts_rate = false;                      // Frame numbers are not held against it.
+  bool is_live = false;      // Then frames before round 0 have a wrong date, and do not count as skipped.
+  bool trusts_rate = false;  // Frame numbers are not held against it.
 };
 
 // The start that a stream's first valid frame implies. Throws BadInput if it had to be given.

@@ -17,7 +17,7 @@ def play(first_second):
         os.write(1, header + b"\x85" * SIZE)
 
 
-def flagged_of_early_source(start, early_s, watch_s=12):
+def flagged_of_early_source(start, early_s, watch_s=12, is_live=False):
     """How many of its rounds are flagged, once any are or the others have logged so many seconds."""
     from support.lab import Lab, feed_status, need, ok, tl, until
 
@@ -26,7 +26,7 @@ def flagged_of_early_source(start, early_s, watch_s=12):
         c.graph.write_bytes(ok(tl(
             "correlator", "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(start)), "--real", "--inputs", 3,
             "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--flag-silent", 3,
-            "--source", source + " | tidelock feed --vdif --from {from}")))
+            "--source", source + " | tidelock feed --vdif --from {from}" + " --live" * is_live)))
         c.run()
         need(until(lambda: time.sleep(.5) or feed_status(c, "ant0")["acked"] >= watch_s * RATE
                    or feed_status(c, "ant2")["acked"], 150), "the others are not fed")

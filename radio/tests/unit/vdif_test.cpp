@@ -375,6 +375,17 @@ TEST(Vdif, TimeStampsDecideTheRounds) {
   EXPECT_THAT([&] { rounds(frames, {.start = k2020 + 6}); }, refusal("ends before round 0"));
 }
 
+TEST(Vdif, ALiveStreamBeforeRound0IsNoProgress) {
+  for (const bool is_live : {false, true}) {
+    std::vector<std::int64_t> skipped;
+    const auto note = [&](std::int64_t round) { skipped.push_back(round); };
+    convert(
+        stream({{2}, {3}, {0, 1}, {1, 1}}),
+        {.sample_rate = 32, .start = k2020 + 1, .round_bytes = 8, .from = 1, .on_skipped = note, .is_live = is_live});
+    EXPECT_EQ(skipped, (is_live ? std::vector<std::int64_t>{1} : std::vector<std::int64_t>{-1, 0, 1}));
+  }
+}
+
 TEST(Vdif, SecondsFromAnOldEpochIncludeLeapSeconds) {
   constexpr std::uint32_t kFrom2015 = 1826 * 86400 + 2;
   EXPECT_THAT(rounds({{.number = 1, .seconds = kFrom2015, .epoch = 30}}, {.start = k2020}), ElementsAre(kFlag, 1));

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/sources/placeholders.hpp"
-#include "cluster/live_run.hpp"
 
 namespace tidelock {
 namespace {
@@ -19,8 +18,6 @@ constexpr Duration kLately = 3s;
 }  // namespace
 
 void Sources::follow(const Graph& graph) {
-  sampling_rate_ = graph.rate;
-  start_time_ = start_time_of(graph);
   std::vector<Job> wanted;
   for (LogId feed = 0; is_logging(plan_.state) && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
     const Source* source = plan_.logs[feed].tail.head() == access_.self ? plan_.source_of(graph, feed) : nullptr;
@@ -74,7 +71,6 @@ void Sources::start(const Job& job, State& state) {
   state.started_at = access_.loop.now();
   state.frozen_looks = 0;
   state.reached.reset();
-  state.pace = {};
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
@@ -95,7 +91,6 @@ void Sources::watch(const Job& job, State& state) {
   if (age > kLongestPause) state.pause = 0s;
   if (const auto round = state.process->is_at()) state.reached = round;
   if (state.pump->has_taken_any()) state.reached = state.pump->next();
-  if (state.reached) state.pace.note(*state.reached, access_.loop.now());
   const bool works = head != nullptr && head->committed() > state.first;
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
@@ -150,12 +145,6 @@ std::string Sources::complaint(const Job& job, const State& state, LogId feed) c
   return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
 }
 
-// Before its start, a run can only be fed a rehearsal.
-bool Sources::is_live() const {
-  return start_time_ && is_live_run(plan_, *start_time_) &&
-         to_seconds(access_.loop.unix_time()) >= static_cast<double>(*start_time_);
-}
-
 std::vector<SourceReport> Sources::report() const {
   std::vector<SourceReport> reports;
   for (const auto& [job, state] : jobs_) {
@@ -165,8 +154,7 @@ std::vector<SourceReport> Sources::report() const {
       report.pid = state.process->pid();
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = state.process->is_at() || state.pump->is_catching_up();
-      report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at) &&
-                              !state.pace.stays_behind(state.supply.committed, sampling_rate_, is_live());
+      report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at);
       report.note = state.process->note();
       report.complaint = complaint(job, state, feed);
     }

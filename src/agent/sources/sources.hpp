@@ -5,7 +5,6 @@
 // fences all before it, and begins at the round that the head has got to.
 #pragma once
 
-#include "agent/sources/source_pace.hpp"
 #include "agent/sources/source_pump.hpp"
 #include "cluster/report.hpp"
 #include "log/service.hpp"
@@ -44,7 +43,6 @@ class Sources {
     std::optional<std::int64_t> reached;   // The last that is known of how far it has got.
     std::optional<std::int64_t> ended_at;  // Of the last one that got anywhere.
     bool always_ends_there = false;
-    SourcePace pace;
     Time started_at{};
     Time restart_at = -kNever;
     Duration pause{};
@@ -56,7 +54,6 @@ class Sources {
   bool may_start(const Job& job) const;
   void look();
   void start(const Job& job, State& state);
-  bool is_live() const;
   void watch(const Job& job, State& state);
   void watch_supply(LogId feed, Supply& supply);
   void note_failure(const Job& job, State& state, std::string failure);
@@ -69,8 +66,6 @@ class Sources {
   ScheduleAge schedule_age_;
   std::map<Job, State> jobs_;
   std::uint64_t submission_ = 0;
-  std::optional<std::int64_t> start_time_;
-  double sampling_rate_ = 0;      // In rounds. The run may have another.
   std::optional<Ticker> ticker_;  // While there are jobs.
 };
 

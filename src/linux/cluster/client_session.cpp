@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/live_run.hpp"
 #include "cluster/pulse.hpp"
 #include "coordinator/runs/run_requests.hpp"
 #include "core/codec.hpp"
@@ -352,6 +353,11 @@ bool ClientSession::resumes_across_releases(const Request& request, const Plan& 
 }
 
 Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
+  if (const std::string refusal = why_start_is_stale(graph, request.options, loop_.unix_time()); !refusal.empty()) {
+    const Status all = ask({Verb::list}, timeout);
+    if (all.phase != Phase::normal) throw Failure(kNeedsRecovery);
+    if (std::ranges::count(all.runs, request.name, &RunSummary::name) == 0) throw BadInput(refusal);
+  }
   // If the last run of that graph was deleted just now, the graph has gone with it, and the answer waits for that.
   std::optional<BlobUpload> upload;
   const Ticker uploads(loop_, 5s, [&] { upload.emplace(loop_, store_, to_blob(graph), [](const BlobName&) {}); });

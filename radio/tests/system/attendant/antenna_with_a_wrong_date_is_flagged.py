@@ -29,7 +29,7 @@ with Lab() as c:
     c.graph.write_bytes(ok(tl(
         "correlator", "--site=-30.711,21.4439,1050", "--start", time.strftime(ISO, time.gmtime(start)),
         "--frequency", 1.4e9, "--centre=200,-80", "--inputs", 3, "--bandwidth", 64000, "--channels", 8,
-        "--integration", 128, "--flag-silent", 3, "--source", play + " | tidelock feed --vdif --from {from}")))
+        "--integration", 128, "--flag-silent", 3, "--source", play + " | tidelock feed --vdif --live --from {from}")))
     c.cluster(3)
     ok(c("submit", c.graph, "--machines", 3), "submit")
     need(until(lambda: time.sleep(.5) or feed_status(c, "ant0")["acked"] >= 25 * RATE, 90), "the others are not fed")

@@ -26,7 +26,7 @@ with Lab() as c:
     c.graph.write_bytes(ok(tl(
         "correlator", "--site=-30.711,21.4439,1050", "--start", "2020-01-02T00:00:00", "--frequency", 1.4e9, "--real",
         "--centre=200,-80", "--inputs", 3, "--bandwidth", 64000, "--channels", 8, "--integration", 128,
-        "--flag-silent", 3, "--source", play + " | tidelock feed --vdif --from {from}")))
+        "--flag-silent", 3, "--source", play + " | tidelock feed --vdif --live --from {from}")))
     c.run()
     need(until(lambda: time.sleep(.5) or feed_status(c, "ant0")["acked"] >= 12 * RATE, 90), "the others are not fed")
     flagged = feed_status(c, "ant2")["acked"]
