@@ -21,11 +21,14 @@ Loss can make a second of a slightly higher rate look exact, but never one of a 
 A stream that ends, or is silent for 0.5 s, shows no end of its last second. To refuse that would lose up to a second at every outage, so it is taken, unless an earlier second speaks against the rate. The evidence is kept, so a sender of bursts at a wrong rate is refused from its second burst on.
 
 **Cost.** A second of latency and of memory for a stream whose headers state no rate. `digitise` now writes EDV 3, so rehearsals have neither. A stated rate is still held against the numbers, with a tenth of slack, since headers can be wrong too.
+A recording's frames are copied once more: `tidelock vdif` took 0.63, 0.50 and 0.59 s of CPU for 400 MB, in turn with 0.56, 0.41 and 0.40 s before, on a busy host.
 
 ## The coding
 
 Read with the wrong sign bit, noise has most of its values in the outer half of the range. So has clipped noise, but in the outermost codes, which are therefore not counted. A pure tone has at most twice as many outside as inside, so the limit is 2.5 times.
 That sees 8 bits up to an rms of about 58. With 2 bits the wrong coding looks like a high gain, and is not judged.
+
+The MWA's sample recording, which is in two's complement, is refused at its fourth frame, and gives the same bytes as before with the option.
 
 A muted digitiser shows neither coding, so the check goes on until it has seen noise. After that it stops, so no signal later in the night can have a stream refused.
 
@@ -41,3 +44,7 @@ A muted digitiser shows neither coding, so the check goes on until it has seen n
 
 A digitiser that changes its address is now refused by name, like the stranger that it cannot be told from. [Two cases](what-a-receiver-cannot-know.md) still need `--sender`, since a receiver that has just started has nothing to keep to.
 If a stranger is the first, it now also keeps the antenna out, where before both were flagged.
+
+## What was not done
+
+Recordings and packets share the proof, the coding check and the decoder, but `VdifConverter` and `Sequencer` still each put frames in order. The converter counts in frames, so that a resend gives the same bytes; the sequencer counts in time.
