@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cluster/live_run.hpp"
 #include "core/codec.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/last_status.hpp"
@@ -94,7 +95,9 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
   const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
   const Plan& plan = view.plan();
   const double submitted_s = seconds(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
-  if (stream.start) expect(0, static_cast<double>(*stream.start));
+  // A start that lies long before the run's submission is probably a mistake, which would log all that time as flags.
+  if (stream.start && (from > 0 || static_cast<double>(*stream.start) > submitted_s - to_seconds(kStaleStart)))
+    expect(0, static_cast<double>(*stream.start));
   if (from > 0) expect(0, submitted_s), expect(0, seconds(plan.submitted_at));
   if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
   if (layout.last_written && !layout.sealed.empty())

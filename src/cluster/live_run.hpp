@@ -15,15 +15,18 @@ inline bool is_live_run(const Plan& plan, std::int64_t start_s) {
   return to_seconds(submitted - 1min) < static_cast<double>(start_s);
 }
 
+inline constexpr Duration kStaleStart = 1h;
+
 // For a new run. Live receivers would first log all the time since its start as flags, so that is probably a mistake.
 // They take no stamps for live that are over a week after it.
 inline std::string why_start_is_stale(const Graph& graph, const RunOptions& options, Duration unix_time) {
   const std::optional<std::int64_t> start_s = start_time_of(graph);
   const auto is_receiver = [](const auto& entry) { return entry.second.kind == SourceKind::receiver; };
   if (!start_s || !options.is_original() || options.synthetic || options.guest) return {};
-  const double hours = (to_seconds(unix_time) - static_cast<double>(*start_s)) / 3600;
-  if (hours <= 1 || hours > 7 * 24 || std::ranges::none_of(options.sources, is_receiver)) return {};
-  return "the graph's start was " + std::to_string(std::lround(hours * 60)) +
+  const double age_s = to_seconds(unix_time) - static_cast<double>(*start_s);
+  if (age_s <= to_seconds(kStaleStart) || age_s > 7 * 86400 || std::ranges::none_of(options.sources, is_receiver))
+    return {};
+  return "the graph's start was " + std::to_string(std::lround(age_s / 60)) +
          " minutes ago, and its receivers would log all that time as flags; write it again with a later --start";
 }
 

@@ -31,11 +31,12 @@ std::vector<std::byte> draw_packet(FuzzedDataProvider& draw, bool spead) {
   return packet;
 }
 
-std::unique_ptr<Depacketiser> draw_format(FuzzedDataProvider& draw, bool spead) {
-  const bool either = draw.ConsumeBool();
+std::unique_ptr<Depacketiser> draw_format(bool spead, bool either) {
   if (spead) return std::make_unique<MeerkatDepacketiser>(MeerkatOptions{.first_sample = 0, .wide = either});
-  return std::make_unique<VdifDepacketiser>(
-      VdifOptions{.choice = {.twos_complement = either}, .sample_rate = kSecondBytes, .start = kStart});
+  return std::make_unique<VdifDepacketiser>(VdifOptions{.choice = {.twos_complement = either, .trusts_coding = either},
+                                                        .sample_rate = kSecondBytes,
+                                                        .start = kStart,
+                                                        .trusts_rate = either});
 }
 
 }  // namespace
@@ -46,7 +47,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const SequencerOptions sequence{
       .bytes_per_s = kSecondBytes, .end = draw.ConsumeBool() ? kFar : 4800, .hold = 4s, .max_gap = 2s};
   Round next = draw.ConsumeIntegralInRange(0, 3);
-  Receiver receiver({kRoundBytes, next, sequence, {.senders = {IpAddress().next()}}}, draw_format(draw, spead));
+  const bool either = draw.ConsumeBool();
+  // Those that have waited for proof go into the backlog at once: at most eight seconds of the smallest packets.
+  const std::size_t most_at_once = spead || either ? 8 : kSecondBytes;
+  Receiver receiver({kRoundBytes, next, sequence, {.senders = {IpAddress().next()}}}, draw_format(spead, either));
   Backlog& backlog = receiver.backlog();
   Time now{};
   double most_bytes = 3 * kSecondBytes;
@@ -63,7 +67,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     most_bytes += 1.01 * kSecondBytes * to_seconds(pause) + 65 * 8 * packet.size() +
                   kSecondBytes * to_seconds(sequence.max_gap) / 4;
     TL_ASSERT(backlog.end() <= std::min<double>(most_bytes, sequence.end));
-    TL_ASSERT(backlog.bytes() <= sequence.hold_bytes() + 8 * 256);
+    TL_ASSERT(backlog.bytes() <= sequence.hold_bytes() + most_at_once * 256);
     if (pause % 30ms != 0ms) continue;
     TL_ASSERT(backlog.frames(next, backlog.ready() - next).size() % kRoundBytes == 0);
     backlog.forget_before(next = backlog.ready());
