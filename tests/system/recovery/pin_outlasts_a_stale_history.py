@@ -12,15 +12,19 @@ from support.lab import *
 N = 60000; data = os.urandom(N * F)
 first_kept = lambda c: (x := c.status()) and x["inputs"] and x["inputs"][0]["first"] or 0
 with Lab() as c:
-    c.graph.write_text(GRAPH.replace("stage =", 'machine = "m0"\nstage =')); c.cluster(6); need(c("submit", c.graph, "--machines", 6, "--retain", 2000).returncode == 0, "submit")
+    c.graph.write_text(GRAPH.replace("stage =", 'machine = "m0"\nstage =')); c.cluster(6); need(c("submit", c.graph, "--machines", 6, "--retain", 2000).returncode == 0, "submit"); began = time.time()
     need(c("feed", "dish", input=data).returncode == 0, "feed")  # a recording, fed ahead
     antenna = lambda: c.start("antenna", [T, "feed", *c.at, "dish", "--from", N], stdin=sp.PIPE); antenna()  # it stays connected, and sends nothing
     need(until(lambda: first_kept(c) > 1000 and c.healthy()), "nothing was trimmed")
-    need(etcdctl(c, "snapshot", "save", c.root / "snap").returncode == 0, "snapshot")
+    more = os.urandom(int((time.time() - began) * 2000) * F)  # However long that took, the recording is as far ahead of the schedule as at first.
+    c.kill("antenna"); N = feed(c, more, N); data += more; antenna()
     ring = [m["name"] for m in c.status()["machines"]]; rack = [ring[ring.index("m0") - i] for i in range(3)]  # so that either half has a checkpoint
     rest = [m for m in c.machines if m not in rack]
+    for m in c.machines: c.sig(m, signal.SIGSTOP)  # or the rack might save a later plan than the snapshot's, and refuse to go on from that
+    need(etcdctl(c, "snapshot", "save", c.root / "snap").returncode == 0, "snapshot")
     for m in rack: c.sig(m, signal.SIGKILL)  # one rack loses power, and the other goes on
     for m in rack: c.kill(m)
+    for m in rest: c.sig(m, signal.SIGCONT)
     # The graph races to catch up, so a span counts only if it was still whole when the order took effect.
     r = c("submit", c.graph) if os.environ.get("MODE") == "retain" else None
     while True:
