@@ -7,6 +7,7 @@ A stage's own words were part of two of those sentences: one that threw "… is 
 |---|---|
 | what a machine lacks, for which node, in which round | `Shortage` |
 | which node crashed in which round, and whether a replay differed | `FailureCause`, in reports and at the end of `Plan` |
+| that a source could not be started | `lacks_processes`, which the agent works out |
 | a wrong key, version or cipher | `Rejection`, on the connection |
 | a node's failed call | `FailedCall::error`, and `std::system_error::code` |
 | which problems `recover` prints | `Topic` |

@@ -156,7 +156,7 @@ std::optional<RunReport> RunShare::report() {
   report.commit_wait_ms = logs_.commit_wait_ms();
   report.sources = sources_.report();
   receivers_.report(report);
-  report.lacks_processes = !context_.host.can_start_a_process();
+  report.lacks_processes = !context_.host.can_start_a_process() || sources_.can_start_none();
   report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();

@@ -77,7 +77,9 @@ void Sources::start(const Job& job, State& state) {
   const Round printed_from = fill_in(order.command, "{from}", std::to_string(state.first)) ? state.first : 0;
   try {
     state.process = host_.start_source(order);
+    state.could_not_start = false;
   } catch (const Failure& failure) {
+    state.could_not_start = true;
     return note_failure(job, state, fmt::format("could not be started: {}", failure.what()));
   }
   state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
@@ -118,6 +120,11 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
   if (std::exchange(supply.epoch, head->epoch()) != head->epoch()) supply.samples = 0, supply.awaited_since = now;
   if (std::exchange(supply.samples, samples) < samples) supply.last_at = supply.awaited_since = now;
   supply.committed = head->committed();
+}
+
+bool Sources::can_start_none() const {
+  return std::ranges::any_of(jobs_, [](const auto& job) { return job.second.could_not_start; }) &&
+         std::ranges::none_of(jobs_, [](const auto& job) { return job.second.process != nullptr; });
 }
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {

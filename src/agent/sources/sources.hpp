@@ -19,6 +19,8 @@ class Sources {
 
   void follow(const Graph& graph);
   std::vector<SourceReport> report() const;
+  // One could not be started, and none runs. So it risks nothing to give their feeds to another machine.
+  bool can_start_none() const;
 
  private:
   struct Job {
@@ -49,6 +51,7 @@ class Sources {
     int frozen_looks = 0;
     Supply supply;
     std::string failure;
+    bool could_not_start = false;  // At the last try.
   };
 
   bool may_start(const Job& job) const;

@@ -20,13 +20,10 @@ bool is_at_its_start(const Shortage& shortage, const Plan& plan) {
 // A source that is short of processes may get as far as its shell, and then fails as any command does. If its machine
 // lacks nothing, the cause may well go with it, and is no reason to end another that works.
 bool is_better_left(const Plan& plan, MachineId id, const RunReport& report) {
-  const bool risks_nothing = std::ranges::none_of(report.sources, &SourceReport::pid);
-  return std::ranges::any_of(report.sources, [&](const SourceReport& source) {
-    const bool is_short = report.lacks_processes ? !source.failure.empty()
-                                                 : risks_nothing && source.failure.starts_with("could not be started");
-    return is_short && source.feed < plan.logs.size() && plan.logs[source.feed].tail.state == TailState::open &&
-           plan.logs[source.feed].tail.head() == id;
-  });
+  return report.lacks_processes && std::ranges::any_of(report.sources, [&](const SourceReport& source) {
+           return !source.failure.empty() && source.feed < plan.logs.size() &&
+                  plan.logs[source.feed].tail.state == TailState::open && plan.logs[source.feed].tail.head() == id;
+         });
 }
 
 // One that has been started again has its predecessor's failure until it is seen to work.
