@@ -55,7 +55,8 @@ std::vector<SocketAddress> look_up_all(const HostPort& name, int flags) {
     std::memcpy(&found.emplace_back(SocketAddress{.size = each->ai_addrlen}).storage, each->ai_addr, each->ai_addrlen);
   freeaddrinfo(list);
   // Both ends prefer IPv4, so that they agree on what a name such as localhost means.
-  std::ranges::stable_partition(found, [](const SocketAddress& each) { return each.storage.ss_family == AF_INET; });
+  std::stable_partition(found.begin(), found.end(),
+                        [](const SocketAddress& each) { return each.storage.ss_family == AF_INET; });
   return found;
 }
 
