@@ -61,10 +61,10 @@ class Judge:
     def sent(self, run, log, t): return max([end for call in self.each("feed", run) if call.log == log for at, end in call.sent if at < t], default=0)
 
     def may_be_hidden(self, run, call, log, end):
-        """Whether a fault may have kept a status from counting a log up to there: it names a problem, the input had been sent, and the rounds were confirmed later."""
+        """Whether a fault may have kept a status from counting a log up to there: it names a problem, the input had been sent, the rounds were confirmed later, and they are at most a second's, since counts go to etcd that often."""
         lead = 0 if log in run.feeds else sum(link["delay"] for link in run.graph.get("link", []))
         sent = max([self.sent(run.run, feed, call.end) for feed in ([log] if log in run.feeds else run.feeds)], default=0)
-        return bool(call.out["problems"] and self.during(call, grace=0)) and end <= min(sent + lead, self.confirmed(run.run, log, math.inf))
+        return bool(call.out["problems"] and self.during(call, grace=0)) and end <= min(sent + lead, self.confirmed(run.run, log, math.inf), self.confirmed(run.run, log, call.end + .001) + run.graph["rate"])
 
     # The right bytes
 
