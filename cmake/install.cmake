@@ -13,7 +13,7 @@ install(DIRECTORY include/tidelock TYPE INCLUDE)
 install(EXPORT tidelock-targets NAMESPACE tidelock:: DESTINATION ${package_folder})
 install(FILES cmake/tidelock-config.cmake ${CMAKE_BINARY_DIR}/tidelock-config-version.cmake DESTINATION ${package_folder})
 
-install(FILES deploy/tidelock-agent.service DESTINATION lib/systemd/system)
+install(FILES deploy/tidelock-agent.service deploy/tidelock-receivers.service DESTINATION lib/systemd/system)
 install(FILES deploy/30-tidelock.conf DESTINATION lib/sysctl.d)
 install(PROGRAMS deploy/agents.sbatch deploy/make-certificates tools/graphs.py tools/plot_trace.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
 install(FILES deploy/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)

@@ -11,7 +11,7 @@ LAYERS = "core graph clock link log checkpoint node cluster coordinator agent cl
 # The same rule holds among the folders inside these.
 SUBLAYERS = {"coordinator": "health facts feeds logs checkpoints nodes runs recovery status".split(),
              "agent": "session folder snapshots sources cell".split(),
-             "linux": "os keys disk network etcd graph host cluster archive".split(),
+             "linux": "os keys disk network etcd graph streams host cluster archive".split(),
              "cli": "common graph cluster archive observe".split()}
 JOINED_UP_LAST = {"coordinator", "agent"}  # The files beside their folders put those together.
 MAY_USE_THE_SYSTEM = {"linux", "cli"}

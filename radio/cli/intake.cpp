@@ -16,6 +16,7 @@ constexpr double kSurveyedSeconds = 3;  // Of a capture whose stream is declared
 constexpr Duration kLookBeyondTheEnd = 2s;
 constexpr double kLeastSafeBufferSeconds = 0.1;
 constexpr Duration kIdlePeriod = 10ms;
+constexpr Duration kInterfacePeriod = 50ms;
 // To be woken for a packet costs several times as much as to read it. So they gather in the kernel for this long, but
 // only if its buffer could take all that a fast link brings meanwhile.
 constexpr Duration kLongestGathering = 4ms;
@@ -94,13 +95,20 @@ void Intake::listen() {
   const auto room = static_cast<double>(listeners_->sockets().front().buffer_bytes());
   gathering_ = std::min(kLongestGathering, from_seconds(room / kFastLinkBytesPerSecond));
   await_packets();
+  interface_checker_.emplace(*loop_, kInterfacePeriod, [this] { check_interface(); });
   fmt::print(stderr, "listening on {}\n", fmt::join(addresses, ", "));
   const std::size_t buffer_bytes = addresses.size() * listeners_->sockets().front().buffer_bytes();
+  if (listeners_->sockets().front().buffer_bytes() >= kWantedBufferBytes) return;
   if (static_cast<double>(buffer_bytes) >= kLeastSafeBufferSeconds * receiver_->bytes_per_s()) return;
   fmt::print(
       stderr,
       "the kernel holds only {} KiB of packets; for so fast a stream, run `sysctl net.core.rmem_max=134217728`\n",
       buffer_bytes / kKiB);
+}
+
+void Intake::check_interface() {
+  is_cut_off_ = !std::exchange(has_had_packets_, false) && !listeners_->rejoin();
+  if (is_cut_off_) cut_off_at_ = loop_->now();
 }
 
 void Intake::await_packets() {
@@ -113,9 +121,15 @@ void Intake::await_packets() {
 void Intake::read_socket() {
   const Time before = loop_->now();
   int packets = 0;
-  const bool is_emptied =
-      listeners_->read(*loop_, before, [&](const radio::Datagram& datagram) { ++packets, receiver_->take(datagram); });
+  Time newest{};
+  const bool is_emptied = listeners_->read(*loop_, before, [&](const radio::Datagram& datagram) {
+    ++packets;
+    newest = datagram.arrival;
+    receiver_->take(datagram);
+  });
   if (is_emptied) receiver_->quarantine().advance(before), receiver_->sequencer().advance(before);
+  has_had_packets_ |= packets > 0;
+  if ((is_emptied && !is_cut_off_) || packets > 0) listened_at_ = is_emptied ? before : newest;
   if (receiver_->sequencer().done()) return end();
   // Only later packets, or a silence, can judge those that wait. A gap that is still open is not flagged, since another
   // receiver may have its samples.
@@ -175,6 +189,7 @@ void Intake::end() {
   ended_ = true;
   watches_.clear();
   ticker_.reset();
+  interface_checker_.reset();
 }
 
 nlohmann::ordered_json Intake::counts() const {
@@ -207,17 +222,19 @@ std::string Intake::summary() const {
                      complaint);
 }
 
-void Intake::report_trouble() {
+std::string Intake::report_trouble() {
   const radio::Tally& tally = receiver_->tally();
   // Other threads, and rounds that are logged already, are to be expected, unless there is nothing else.
   const bool takes_none = std::exchange(taken_, tally.taken) == tally.taken;
   const bool has_others = std::exchange(others_, tally.before + tally.foreign) < tally.before + tally.foreign;
   const std::uint64_t troubles = tally.missing + tally.invalid + tally.overflowed + tally.early + tally.malformed +
                                  tally.saturated + tally.stale + std::min<std::uint64_t>(tally.foreign, 1);
-  if ((std::exchange(troubles_, troubles) < troubles || (takes_none && has_others)) && !ended_)
-    fmt::print(stderr, "{}\n", summary());
-  if (receiver_->advice().empty() || std::exchange(advised_, true)) return;
-  fmt::print(stderr, "{}\n", receiver_->advice());
+  std::string line;
+  if ((std::exchange(troubles_, troubles) < troubles || (takes_none && has_others)) && !ended_) line = summary();
+  if (is_cut_off_) line = "the interface of " + flags_.listen + " is missing or down";
+  if (!line.empty()) fmt::print(stderr, "{}\n", line);
+  if (!receiver_->advice().empty() && !std::exchange(advised_, true)) fmt::print(stderr, "{}\n", receiver_->advice());
+  return line;
 }
 
 void Intake::report_end() {

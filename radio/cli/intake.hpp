@@ -23,12 +23,15 @@ class Intake {
   void pause_while(std::function<bool()> is_busy) { is_busy_ = std::move(is_busy); }
   // The next file may have the rest of a capture's last round, if that ends below this one. So it is left unfinished.
   void leave_open_below(Round round) { open_below_ = round; }
+  // Every live packet that came before this has been taken. It stands still while the interface is missing or down.
+  Time listened_at() const { return listened_at_; }
+  Time cut_off_at() const { return cut_off_at_; }  // When that was last so.
   bool ended() const { return ended_; }
   bool interrupted() const { return interrupted_; }
 
   nlohmann::ordered_json counts() const;
-  // A line on standard error, if something went wrong since the last.
-  void report_trouble();
+  // A line on standard error, if something went wrong since the last. Returns that line.
+  std::string report_trouble();
   // The last line. Throws BadInput if a capture was damaged or of no use.
   void report_end();
 
@@ -46,6 +49,7 @@ class Intake {
 
   void listen();
   void await_packets();
+  void check_interface();
   void survey();
   void read_socket();
   bool wants_more_of_capture();
@@ -63,6 +67,11 @@ class Intake {
   radio::Receiver* receiver_ = nullptr;
   std::vector<Watch> watches_;  // None while packets are flowing, and are read by the clock.
   Duration gathering_{};
+  Time listened_at_{};
+  Time cut_off_at_{};
+  bool is_cut_off_ = false;
+  bool has_had_packets_ = false;  // Since the last check of the interface.
+  std::optional<Ticker> interface_checker_;
   std::optional<Ticker> ticker_;
   std::function<bool()> is_busy_ = [] { return false; };
   Round open_below_ = 0;

@@ -106,7 +106,12 @@ void PacketFlags::add_to(CLI::App& app) {
 
 std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, Round from, std::size_t round_bytes,
                                                             bool logged) const {
-  radio::VdifOptions stream = vdif.resolve(graph, from, round_bytes);
+  return make_receiver(vdif.resolve(graph, from, round_bytes), logged);
+}
+
+std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(radio::VdifOptions stream, bool logged) const {
+  const Round from = stream.from;
+  const std::size_t round_bytes = stream.round_bytes;
   if (stream.sample_rate == 0 && format == "spead") stream.sample_rate = kMeerkatSampleRate;
   if (stream.sample_rate == 0 || stream.sample_rate > radio::kMaxSampleRate) {
     throw BadInput("the packets do not say how many samples make a second; give --sample-rate");

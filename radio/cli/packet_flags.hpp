@@ -33,6 +33,7 @@ struct PacketFlags {
   // BadInput.
   std::unique_ptr<radio::Receiver> make_receiver(const Graph& graph, Round from, std::size_t round_bytes,
                                                  bool logged) const;
+  std::unique_ptr<radio::Receiver> make_receiver(radio::VdifOptions stream, bool logged) const;
 };
 
 }  // namespace tidelock::cli

@@ -1,3 +1,5 @@
+#include "radio/cli/receive.hpp"
+
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -9,6 +11,7 @@
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/host/source_environment.hpp"
+#include "linux/streams/stream_places.hpp"
 #include "radio/cli/intake.hpp"
 #include "radio/cli/spool_folder.hpp"
 #include "radio/correlator/correlator.hpp"
@@ -19,13 +22,6 @@ namespace tidelock::cli {
 namespace {
 
 constexpr Duration kEndPatience = 500ms;  // Packets wait in the kernel meanwhile.
-
-struct Options {
-  ClusterOptions cluster;
-  std::string node;
-  PacketFlags packets;
-  bool json = false;
-};
 
 // Says on standard output how much is durable.
 class Progress {
@@ -152,7 +148,7 @@ void vouch_for(const std::string& capture, radio::Receiver& receiver, const radi
                   capture, backlog.ready(), radio::divide_up(end, backlog.round_bytes())));
 }
 
-int receive(const Options& options) {
+int receive(const ReceiveOptions& options) {
   if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets, true);
@@ -260,13 +256,16 @@ int receive(const Options& options) {
 }
 
 Action define(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ReceiveOptions>();
   options->cluster.add_to(app);
-  app.add_option("node", options->node, "The input node")->required(SourceEnvironment::of_this_process() == nullptr);
+  const char* stream = std::getenv(kStreamVariable);  // NOLINT(*mt-unsafe)
+  app.add_option("node", options->node, "The input node")
+      ->required(stream == nullptr && SourceEnvironment::of_this_process() == nullptr);
   app.add_flag("--json", options->json, "Print the counts of packets each second");
   options->packets.add_to(app);
   app.footer("It goes on from the feed's last round. Two receivers of one stream may run at once, and either may die.");
-  return [options] { return receive(*options); };
+  return
+      [options, stream] { return stream != nullptr ? receive_for_job(options->packets, stream) : receive(*options); };
 }
 
 const Command kCommand(Group::radio, "receive", "Log a digitiser's packets, live or from a capture, to an input node",

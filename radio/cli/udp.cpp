@@ -4,6 +4,7 @@
 #include <linux/sock_diag.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <charconv>
 #include <cstring>
@@ -12,7 +13,6 @@
 namespace tidelock::cli {
 namespace {
 
-constexpr int kWantedBufferBytes = 128 * kMiB;  // Half a second at 2 Gbit/s. Only what waits in it takes memory.
 constexpr std::size_t kMostAddresses = 256;
 constexpr int kMostInATurn = 512;  // So that a flood cannot keep the loop from forwarding.
 
@@ -112,7 +112,7 @@ std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
   return addresses;
 }
 
-UdpListener::UdpListener(const Address& address, const std::string& interface) {
+UdpListener::UdpListener(const Address& address, const std::string& interface) : interface_(interface) {
   SocketAddress local = find(address);
   socket_ = open_for(local);
   if (set(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kWantedBufferBytes) < 0)
@@ -131,11 +131,38 @@ UdpListener::UdpListener(const Address& address, const std::string& interface) {
         throw BadInput(address + " is not on the interface " + interface);
       scope = group.gr_interface = std::max(scope, group.gr_interface);
     }
-    or_fail(set(socket_, is_ipv4(local) ? IPPROTO_IP : IPPROTO_IPV6, MCAST_JOIN_GROUP, group), "join " + address);
+    group_ = group;
+    or_fail(change_membership(MCAST_JOIN_GROUP), "join " + address);
   }
   or_fail(bind(fd(), local.get(), local.size), "listen on " + address);
   port_ = local_port(socket_);
   address_ = HostPort{HostPort::parse(address)->host, port_}.text();
+}
+
+int UdpListener::change_membership(int change) const {
+  return set(socket_, group_->gr_group.ss_family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6, change, *group_);
+}
+
+// An interface that is deleted forgets its groups, though the socket does not. The next may have the same index.
+bool UdpListener::rejoin() {
+  if (!group_) return true;
+  if (!interface_.empty()) {
+    ifreq request{};
+    interface_.copy(request.ifr_name, IFNAMSIZ - 1);
+    const auto index = static_cast<std::uint32_t>(ioctl(fd(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0);
+    if (index != group_->gr_interface) change_membership(MCAST_LEAVE_GROUP);
+    group_->gr_interface = index;
+    if (index == 0 || ioctl(fd(), SIOCGIFFLAGS, &request) < 0 || (request.ifr_flags & IFF_RUNNING) == 0) return false;
+  }
+  // A socket that is bound to the old interface, or has used up its memberships, needs a new receiver.
+  int bound = 0;
+  socklen_t size = sizeof bound;
+  getsockopt(fd(), SOL_SOCKET, SO_BINDTOIFINDEX, &bound, &size);
+  if (std::array<char, IFNAMSIZ> name{}; bound != 0 && if_indextoname(bound, name.data()) == nullptr)
+    or_fail(-1, "listen on " + address_);
+  if (change_membership(MCAST_JOIN_GROUP) == 0 || errno == EADDRINUSE) return true;
+  if (errno == ENOBUFS) or_fail(-1, "join " + address_);
+  return false;
 }
 
 std::size_t UdpListener::buffer_bytes() const { return memory_figure(SK_MEMINFO_RCVBUF) / 2; }  // Half is overhead.
@@ -181,6 +208,10 @@ void UdpListener::read(const Loop& loop) {
 
 UdpListeners::UdpListeners(const std::string& addresses, const std::string& interface) {
   for (const Address& address : each_address_in(addresses)) sockets_.emplace_back(address, interface);
+}
+
+bool UdpListeners::rejoin() {
+  return std::ranges::count_if(sockets_, [](UdpListener& socket) { return !socket.rejoin(); }) == 0;
 }
 
 // Read one after another, sockets that have filled during a pause would make each other's packets seem late.

@@ -11,6 +11,9 @@
 
 namespace tidelock::cli {
 
+// Half a second at 2 Gbit/s. Only what waits in it takes memory.
+inline constexpr int kWantedBufferBytes = 128 * kMiB;
+
 // All of these throw BadInput for an address that makes no sense, and Failure for one that cannot be had.
 radio::IpAddress ip_address_of(const std::string& host);
 // HOST:PORT, or several with commas between. GROUP+7:PORT is that group and the next seven.
@@ -29,6 +32,8 @@ class UdpListener {
   // The oldest datagram that has not been popped, which is good until the next call. Null if there is none, as of
   // `time` or later.
   const radio::Datagram* peek(const Loop& loop, Time time);
+  // Joins its group again, if the interface has been made anew. False while that is missing or down.
+  bool rejoin();
   void pop() { unread_ = unread_.subspan(1); }
 
  private:
@@ -41,9 +46,12 @@ class UdpListener {
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
+  int change_membership(int change) const;
   void read(const Loop& loop);
   std::uint32_t memory_figure(std::size_t index) const;
 
+  std::string interface_;
+  std::optional<group_req> group_;
   Fd socket_;
   Address address_;
   std::uint16_t port_ = 0;
@@ -61,6 +69,7 @@ class UdpListeners {
   UdpListeners(const std::string& addresses, const std::string& interface);
 
   const std::list<UdpListener>& sockets() const { return sockets_; }
+  bool rejoin();
   // Passes on those that arrived before `time`, in that order. False if it has left some for the next call.
   bool read(const Loop& loop, Time time, const std::function<void(const radio::Datagram&)>& take);
 

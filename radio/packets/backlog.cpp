@@ -148,6 +148,20 @@ void Backlog::forget_before(Round round) {
     away_bytes_ -= away_.begin()->second.count();
 }
 
+Position Backlog::hand_over(Position end, const std::function<std::size_t(const Stretch&)>& take) {
+  for (; !stretches_.empty() && stretches_.front().position < end; stretches_.pop_front()) {
+    Stretch& first = stretches_.front();
+    const std::size_t taken = take(first);
+    bytes_ -= taken;
+    if (taken == first.values.size()) continue;
+    first = {first.position + static_cast<Position>(taken), first.values.slice(taken)};
+    end = first.position;
+    break;
+  }
+  forget_before(end / round_bytes_);
+  return end;
+}
+
 Round Backlog::first_away(Round from) const {
   const auto away = away_.upper_bound(from * round_bytes_);
   return away != away_.end() ? std::max(from, away->second.first / round_bytes_) : kForever;

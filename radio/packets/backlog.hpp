@@ -66,7 +66,9 @@ class Backlog {
   void mend(Round first, const Buffer& frames, const RoundSet& lacking);
   Round first_kept() const { return begin_ / round_bytes_; }
   void forget_before(Round round);
-  // The same, for rounds that others have logged.
+  // Gives `take` the samples before `end`, and forgets as many bytes as that says it took. Returns how far it got.
+  Position hand_over(Position end, const std::function<std::size_t(const Stretch&)>& take);
+  // The same as forget_before(), for rounds that others have logged.
   void pass_over(Round round);
 
   // For its spool; spans are by bytes. What is away counts as samples, and must be back before its frames are asked

@@ -67,6 +67,9 @@ class Sequencer {
   bool has_flagged_gaps() const { return !missing_.empty(); }
   // Where the stream has gone on after a gap, if it is only waiting for late packets before it believes that.
   std::optional<Position> resumed_at() const;
+  // When a live packet last came that may belong in the feed.
+  Time heard_at() const { return heard_at_; }
+  bool holds_back() const { return !done() && (is_witnessed(waiting_) || is_witnessed(jumped_)); }
   bool done() const { return backlog_.end() >= options_.end; }
 
  private:

@@ -39,6 +39,7 @@ struct Options {
   bool coordinate_only = false;
   bool no_pinning = false;
   bool no_encrypt = false;
+  bool no_receivers = false;
   std::string hold_trims;
 };
 
@@ -90,6 +91,7 @@ int serve(const Options& options) {
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
   LinuxHost host(loop, key, options.etcd, options.key_file, disk, options.dir);
+  if (!options.no_receivers) host.start_receivers_when_missing();
   WorkerProcesses workers(loop, arguments);
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
@@ -186,6 +188,9 @@ Action define(CLI::App& app) {
   // starts threads. See journal/frames/cache-and-cores.md.
   app.add_flag("--no-pinning", options->no_pinning,
                "Never pin nodes to cores, however many there are; for stages with threads");
+  // Leaves `tidelock receivers` to whatever starts this; there is no speed to measure. Off, since receivers would then
+  // not run. The systemd unit turns it on. See journal/observatory/where-samples-wait.md.
+  app.add_flag("--no-receivers", options->no_receivers, "Never start `tidelock receivers`; something else does");
   return [options] { return serve(*options); };
 }
 

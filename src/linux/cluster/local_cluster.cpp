@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -13,6 +14,7 @@
 #include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/unix_url.hpp"
 #include "linux/network/socket.hpp"
+#include "linux/streams/stream_places.hpp"
 
 namespace tidelock {
 namespace {
@@ -21,6 +23,7 @@ constexpr const char* kUnansweredMark = "etcd.new";  // Until the folder's etcd 
 constexpr const char* kNoTrimsMark = "no-trims";     // Among the sockets, which are made anew at each start.
 constexpr Duration kEtcdStartTimeout = 60s;
 constexpr Duration kEtcdPollPeriod = 10ms;
+constexpr Duration kReceiversPeriod = 50ms;
 // It dies on a full disk, and nothing can be deleted without it. Its log grows by 64 MB at a time.
 constexpr std::uintmax_t kEtcdRoom = 96 * kMiB;
 // etcd takes a socket's name only in the form of HOST:PORT, and makes it in its working directory.
@@ -116,6 +119,14 @@ LocalCluster::~LocalCluster() {
   for (const Service& service : services_) {
     if (const Process* process = service.process()) process->signal(SIGKILL);
   }
+  // These first write what their receivers have heard to the disk.
+  for (const auto& [name, service] : receivers_) {
+    if (const Process* process = service.process()) process->end();
+  }
+  for (const auto& [name, service] : receivers_) {
+    siginfo_t ending{};
+    if (const Process* process = service.process()) waitid(P_PID, process->pid(), &ending, WEXITED | WNOWAIT);
+  }
   std::error_code ignored;
   remove_all(sockets_, ignored);  // Some ways to copy a folder fail at a socket.
 }
@@ -184,6 +195,21 @@ void LocalCluster::start_agents() {
   std::set<std::size_t> numbers = options_.others;
   for (std::size_t i = 0; i < options_.machines; ++i) numbers.insert(i);
   for (const std::size_t number : numbers) start_agent(fmt::format("m{}", number));
+  receivers_starter_.emplace(loop_, kReceiversPeriod, [this, numbers] {
+    for (const std::size_t number : numbers) start_receivers(fmt::format("m{}", number));
+  });
+}
+
+// Only for a machine that has had a stream, since most have none.
+void LocalCluster::start_receivers(const std::string& name) {
+  if (receivers_.contains(name) || ::access((options_.dir / name / kStreamsFolder).c_str(), F_OK) < 0) return;
+  const ProcessOptions process{.argv = {self_exe(), "receivers", "--dir", options_.dir / name},
+                               .program = kRunningProgram,
+                               .log = options_.dir / (name + ".log"),
+                               .own_group = true,
+                               .cleans_up = true};
+  receivers_.try_emplace(name, loop_, name + "'s receivers", process,
+                         [this](const std::string& why) { on_trouble(why); });
 }
 
 void LocalCluster::start_agent(const std::string& name) {
@@ -192,7 +218,7 @@ void LocalCluster::start_agent(const std::string& name) {
                            options_.dir / name, "--listen", "127.0.0.1:0"});
   std::error_code ignored;
   const std::uintmax_t spare = std::min(kEtcdRoom, space(options_.dir, ignored).capacity / 8);
-  argv.insert(argv.end(), {"--spare-bytes", std::to_string(spare)});
+  argv.insert(argv.end(), {"--spare-bytes", std::to_string(spare), "--no-receivers"});
   if (options_.hold_trims) argv.insert(argv.end(), {"--hold-trims-while", sockets_ / kNoTrimsMark});
   if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
   start_service(name, {.argv = std::move(argv)});

@@ -56,6 +56,7 @@ class LocalCluster {
   void try_etcd_again(Time deadline);
   void open_etcd();
   void start_agent(const std::string& name);
+  void start_receivers(const std::string& name);
   void start_service(const std::string& name, ProcessOptions process, Task prepare = {});
 
   EventLoop& loop_;
@@ -67,6 +68,8 @@ class LocalCluster {
   std::string etcd_url_;
   std::optional<SignedStore> probe_;
   std::list<Service> services_;
+  std::map<std::string, Service> receivers_;
+  std::optional<Ticker> receivers_starter_;
   Lifetime life_;
 };
 

@@ -7,7 +7,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <iterator>
 #include <set>
 #include <sstream>
 
@@ -25,13 +24,6 @@ std::size_t bytes_waiting(const Fd& pipe) {
   return ioctl(pipe.get(), FIONREAD, &bytes) == 0 ? bytes : 0;
 }
 
-// An upgrade may have put another in its place.
-std::string own_program() {
-  std::error_code ignored;
-  const bool is_in_place = std::filesystem::equivalent(self_exe(), kRunningProgram, ignored);
-  return is_in_place ? self_exe() : fmt::format("/proc/{}/exe", getpid());
-}
-
 // If a keeper is killed, its command's processes are known only by their environment, which has that start's token.
 void kill_all_with(const std::string& setting) {
   std::set<int> killed;
@@ -47,22 +39,6 @@ void kill_all_with(const std::string& setting) {
   }
 }
 
-// Tidelock with plain words needs no shell, and stays in the agent's process group as nodes do.
-ProcessOptions options_for(const std::string& command) {
-  std::istringstream text(command);
-  std::vector<std::string> words{std::istream_iterator<std::string>(text), {}};
-  if (!words.empty() && words[0] == "tidelock" && command.find_first_of("|&;<>()$`\\\"'*?[#~\n") == std::string::npos) {
-    words[0] = self_exe();
-    return {.argv = std::move(words), .program = kRunningProgram};
-  }
-  // A leading space, so that the command is not taken for an option.
-  return {.argv = {self_exe(), "keep", " " + command},
-          .program = kRunningProgram,
-          .environment = {"TIDELOCK_PROGRAM=" + own_program(),
-                          "TIDELOCK_FOLDER=" + std::filesystem::path(self_exe()).parent_path().string()},
-          .cleans_up = true};
-}
-
 }  // namespace
 
 ChildSource::ChildSource(EventLoop& loop, SourceEnvironment environment, DyingProcesses& dying)
@@ -75,7 +51,7 @@ ChildSource::ChildSource(EventLoop& loop, SourceEnvironment environment, DyingPr
   Pipe output = make_pipe();
   Pipe errors = make_pipe();
   Pipe news = make_pipe();
-  ProcessOptions options = options_for(environment.job.command);
+  ProcessOptions options = options_to_run(environment.job.command);
   options.environment.push_back(environment.setting());
   options.environment.push_back(setting_to_tell(errors.reading));
   options.output = output.writing.get();

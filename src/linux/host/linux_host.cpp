@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "linux/disk/folder.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/host/mapped_control_block.hpp"
 #include "linux/os/limits.hpp"
@@ -52,6 +53,7 @@ LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, st
       key_file_(std::move(key_file)),
       disk_(disk),
       folder_(std::filesystem::absolute(folder)),
+      streams_(loop, folder_),
       agent_bell_(make_bell()),
       relay_bell_(make_bell()),
       agent_watch_(watch_bell(loop, agent_bell_,
@@ -102,6 +104,19 @@ std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
   SourceEnvironment environment{etcd_, key_file_, job};
   environment.job.spool = folder_ / job.spool;
   return std::make_unique<ChildSource>(loop_, std::move(environment), dying_sources_);
+}
+
+// It stays in the agent's process group, so whatever stops the whole of that stops it too.
+void LinuxHost::start_receivers_when_missing() {
+  constexpr Duration kStartTime = 500ms;
+  streams_.on_tick = [this] {
+    if (loop_.now() < start_receivers_at_ || (starter_ && starter_->running())) return;
+    if (Folder::is_locked(folder_ / kStreamsFolder) || !exists(folder_)) return;
+    start_receivers_at_ = loop_.now() + kStartTime;
+    const ProcessOptions options{.argv = {self_exe(), "receivers", "--dir", folder_, "--for-agent"},
+                                 .program = kRunningProgram};
+    starter_ = std::make_unique<Process>(loop_, options, nullptr);
+  };
 }
 
 // Enough for a feed's node with its connections, and for a source with its pipes, keeper, shell and watcher.

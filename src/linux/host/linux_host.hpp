@@ -10,6 +10,7 @@
 #include "linux/host/child_source.hpp"
 #include "linux/network/tcp_network.hpp"
 #include "linux/os/event_loop.hpp"
+#include "linux/streams/folder_streams.hpp"
 #include "node/host.hpp"
 
 namespace tidelock {
@@ -30,9 +31,13 @@ class LinuxHost final : public Host {
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
   std::vector<std::string> list_spools(const std::string& folder) override { return disk_.list_folders(folder); }
   void remove_spool(const std::string& path) override { disk_.remove_folder(path); }
+  Streams* streams() override { return &streams_; }
   bool can_start_a_process() override;
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override;
+
+  // From now on it starts `tidelock receivers` whenever it has streams and none is running.
+  void start_receivers_when_missing();
 
  private:
   EventLoop& loop_;
@@ -40,6 +45,9 @@ class LinuxHost final : public Host {
   std::string key_file_;
   Disk& disk_;
   std::filesystem::path folder_;
+  FolderStreams streams_;
+  std::unique_ptr<Process> starter_;  // Of that service, which outlives it.
+  Time start_receivers_at_ = -kNever;
   DyingProcesses dying_sources_;
   MappedSnapshots large_snapshots_;
   Fd agent_bell_;

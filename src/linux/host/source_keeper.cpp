@@ -10,11 +10,10 @@
 #include <climits>
 #include <csignal>
 #include <fstream>
+#include <iterator>
 #include <map>
 #include <random>
 #include <sstream>
-
-#include "linux/os/process.hpp"
 
 namespace tidelock {
 namespace {
@@ -124,7 +123,30 @@ void kill_descendants() {
   }
 }
 
+// An upgrade may have put another in its place.
+std::string own_program() {
+  std::error_code ignored;
+  const bool is_in_place = std::filesystem::equivalent(self_exe(), kRunningProgram, ignored);
+  return is_in_place ? self_exe() : fmt::format("/proc/{}/exe", getpid());
+}
+
 }  // namespace
+
+// Tidelock with plain words needs no shell, and stays in the agent's process group as nodes do.
+ProcessOptions options_to_run(const std::string& command) {
+  std::istringstream text(command);
+  std::vector<std::string> words{std::istream_iterator<std::string>(text), {}};
+  if (!words.empty() && words[0] == "tidelock" && command.find_first_of("|&;<>()$`\\\"'*?[#~\n") == std::string::npos) {
+    words[0] = self_exe();
+    return {.argv = std::move(words), .program = kRunningProgram};
+  }
+  // A leading space, so that the command is not taken for an option.
+  return {.argv = {self_exe(), "keep", " " + command},
+          .program = kRunningProgram,
+          .environment = {"TIDELOCK_PROGRAM=" + own_program(),
+                          "TIDELOCK_FOLDER=" + std::filesystem::path(self_exe()).parent_path().string()},
+          .cleans_up = true};
+}
 
 int keep_source(const std::string& command) {
   EventLoop loop;

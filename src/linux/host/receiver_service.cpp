@@ -1,0 +1,62 @@
+#include "linux/host/receiver_service.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+namespace tidelock {
+namespace {
+
+ino_t inode_of(const std::filesystem::path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+}  // namespace
+
+ReceiverService::ReceiverService(EventLoop& loop, const std::filesystem::path& machine_folder)
+    : loop_(loop), places_(machine_folder), ticker_(loop, kShelvingPeriod, [this] { tick(); }) {
+  tick();
+}
+
+void ReceiverService::tick() {
+  const bool has_lost_its_disk = places_.has_lost_its_disk();
+  is_shutting_down_ |= has_lost_its_disk || places_.has_lost_its_memory();
+  if (!is_shutting_down_) {
+    for (const StreamId id : streams_in(places_.memory()))
+      streams_.try_emplace(id, loop_, places_, id, inode_of(places_.memory(id)));
+  }
+  has_jobs_ = false;
+  bool is_busy = false;
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    auto& [id, stream] = *next;
+    const bool has_gone = !is_shutting_down_ && inode_of(places_.memory(id)) != stream.folder;
+    has_jobs_ |= tend(id, stream);
+    is_busy |= stream.receiver.is_running() || (!has_lost_its_disk && !stream.shelver.is_done());
+    next = has_gone && !stream.receiver.is_running() ? streams_.erase(next) : std::next(next);
+  }
+  if (is_shutting_down_ && !is_busy) loop_.stop();
+}
+
+// Says whether it has a job. One stream's trouble must not end the others.
+bool ReceiverService::tend(StreamId id, Stream& stream) {
+  const std::filesystem::path memory = places_.memory(id);
+  bool has_job = true;
+  std::string trouble;
+  try {
+    const JobFile job = JobFile::parse(read_text(memory / JobFile::kName).value_or(""));
+    has_job = !job.feeds.empty();
+    const bool may_run = has_job && !is_shutting_down_ && inode_of(memory) == stream.folder;
+    stream.shelver.tick();
+    stream.receiver.tick(may_run ? &job : nullptr, stream.shelver.ring());
+    trouble = stream.receiver.trouble().empty() ? stream.shelver.trouble() : stream.receiver.trouble();
+  } catch (const Failure& error) {
+    trouble = error.what();
+  }
+  if (trouble != stream.told_trouble && write_text(memory / kTroubleFile, trouble)) {
+    stream.told_trouble = trouble;
+    if (!trouble.empty() && trouble != stream.receiver.trouble()) spdlog::warn("stream {:016x}: {}", id, trouble);
+  }
+  return has_job;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,226 @@
+#include "linux/streams/folder_streams.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "linux/disk/folder.hpp"
+#include "linux/streams/old_spools.hpp"
+
+namespace tidelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPeriod = 50ms;
+constexpr Duration kSavingPeriod = 5s;  // For a bookmark that has only moved on.
+constexpr std::size_t kReaders = 4;
+constexpr std::uint64_t kRoomStep = 256 * kMiB;
+
+bool save_texts(const fs::path& path, const std::vector<std::pair<std::string, std::string>>& texts) {
+  try {
+    if (!fs::exists(path.parent_path().parent_path())) return false;
+    Folder folder(path);
+    return std::ranges::all_of(texts, [&](const auto& each) {
+      const auto& [name, text] = each;
+      return read_text(path / name) == text || folder.replace(name, {Buffer(text)}) == DiskResult::ok;
+    });
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+auto is_of(RunId run, LogId feed) {
+  return [=](const Bookmark& each) { return each.run == run && each.feed == feed; };
+}
+
+}  // namespace
+
+FolderStreams::FolderStreams(Loop& loop, fs::path machine_folder)
+    : loop_(loop),
+      folder_(std::move(machine_folder)),
+      readers_(loop, "stream-read", kReaders),
+      writer_(std::in_place, loop, "stream-write", 1) {
+  take_in_spools(folder_);
+  if (!fs::exists(folder_ / kStreamsFolder)) return;
+  for (const StreamId id : streams_in(places().memory())) {
+    Stream& stream = change(id, 0s);
+    stream.job = JobFile::parse(read_text(places_->memory(id) / JobFile::kName).value_or(""));
+    const auto marks = BookmarkFile::parse(read_text(places_->memory(id) / BookmarkFile::kName).value_or(""));
+    stream.marks = marks.value_or(BookmarkFile{});
+    stream.needed = stream.marks.needed();
+    stream.reader.emplace(loop_, readers_, places_->memory(id), places_->disk(id)).tick();
+    stream.has_damaged_marks = !marks && !look(id).held.empty();
+  }
+}
+
+FolderStreams::~FolderStreams() {
+  writer_.reset();
+  for (auto& [id, stream] : streams_) {
+    if (!places_ || places_->has_lost_its_disk()) return;
+    if (!stream.is_told) tell(id, stream);
+    if (stream.save_at != kNever || stream.is_saving) save_texts(places_->disk(id), texts_of(stream));
+  }
+}
+
+const StreamPlaces& FolderStreams::places() {
+  if (places_ && !places_->has_lost_its_memory()) return *places_;
+  told_room_bytes_.reset();
+  for (auto& [id, stream] : streams_) {
+    stream.is_told = false;
+    stream.reader.reset();
+  }
+  return places_.emplace(folder_);
+}
+
+StreamId FolderStreams::name_of(const StreamJob& job) const {
+  JobFile file{job};
+  file.job.rehearsal_origin_s = 0;
+  return name_of_stream(file.text());
+}
+
+std::vector<StreamId> FolderStreams::list() {
+  std::vector<StreamId> ids;
+  for (const auto& [id, stream] : streams_) ids.push_back(id);
+  return ids;
+}
+
+FolderStreams::Stream& FolderStreams::change(StreamId id, Duration saved_within) {
+  if (!ticker_) ticker_.emplace(loop_, kPeriod, [this] { tick(); });
+  Stream& stream = streams_[id];
+  stream.is_told = false;
+  stream.save_at = std::min(stream.save_at, loop_.now() + saved_within);
+  return stream;
+}
+
+void FolderStreams::open(const StreamJob& job, RunId run, LogId feed) {
+  const auto known = std::ranges::find_if(streams_, [&](const auto& each) { return each.second.job.job == job; });
+  if (known != streams_.end() && known->second.job.feeds.contains({run, feed})) return;
+  JobFile& file = change(name_of(job), 0s).job;
+  if (file.feeds.empty()) file.opening = loop_.random();
+  // Runs that share a stream may each have an origin of their own.
+  const bool yields = !file.feeds.empty() && *file.feeds.begin() < std::pair(run, feed);
+  if (!yields) file.job = job;
+  file.feeds.insert({run, feed});
+}
+
+void FolderStreams::close(StreamId id, RunId run, LogId feed) {
+  const auto found = streams_.find(id);
+  if (found != streams_.end() && found->second.job.feeds.erase({run, feed}) > 0) change(id, 0s);
+}
+
+void FolderStreams::mark(StreamId id, const Bookmark& bookmark) {
+  std::vector<Bookmark>& all = streams_[id].marks.bookmarks;
+  const auto old = std::ranges::find_if(all, is_of(bookmark.run, bookmark.feed));
+  if (old != all.end() && *old == bookmark) return;
+  // What the disk's copy has must cover what is needed.
+  const bool has_moved_on = old != all.end() && old->wanted.first <= bookmark.wanted.first &&
+                            old->wanted.end == bookmark.wanted.end &&
+                            old->kept.covers(bookmark.kept.within({0, old->wanted.first}));
+  (old != all.end() ? *old : all.emplace_back()) = bookmark;
+  Stream& stream = change(id, has_moved_on ? kSavingPeriod : 0s);
+  stream.has_damaged_marks = false;
+  stream.needed = stream.marks.needed();
+}
+
+void FolderStreams::unmark(StreamId id, RunId run, LogId feed) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end() || std::erase_if(found->second.marks.bookmarks, is_of(run, feed)) == 0) return;
+  change(id, 0s).needed = found->second.marks.needed();
+}
+
+std::vector<Bookmark> FolderStreams::bookmarks(StreamId id) {
+  const auto found = streams_.find(id);
+  return found != streams_.end() ? found->second.marks.bookmarks : std::vector<Bookmark>();
+}
+
+StreamState FolderStreams::look(StreamId id) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return {};
+  Stream& stream = found->second;
+  if (!stream.reader) return {.reception = Reception::absent, .trouble = trouble_};
+  // Until the service has been told of a closing, it may yet start a receiver.
+  return stream.reader->look(!stream.job.feeds.empty() || stream.save_at <= loop_.now(), stream.needed);
+}
+
+void FolderStreams::read(StreamId id, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {
+  const auto found = streams_.find(id);
+  if (found != streams_.end() && found->second.reader) return found->second.reader->read(span, std::move(done));
+  loop_.post([done = std::move(done)] { done({}); });
+}
+
+FolderStreams::Texts FolderStreams::texts_of(const Stream& stream) {
+  Texts texts;
+  if (!stream.has_damaged_marks) texts.emplace_back(BookmarkFile::kName, stream.marks.text());
+  if (!stream.job.job.command.empty()) texts.emplace_back(JobFile::kName, stream.job.text());
+  return texts;
+}
+
+void FolderStreams::tick() {
+  try {
+    places();
+    tell_room();
+    for (auto& [id, stream] : streams_) {
+      if (!stream.is_told) tell(id, stream);
+      if (!stream.reader) stream.reader.emplace(loop_, readers_, places_->memory(id), places_->disk(id));
+      stream.reader->tick();
+      if (stream.is_saving) continue;
+      const bool is_spent = stream.job.feeds.empty() && stream.marks.bookmarks.empty() && !stream.has_damaged_marks;
+      if (is_spent && look(id).reception == Reception::closed) {
+        remove(id, stream);
+      } else if (stream.save_at <= loop_.now()) {
+        save(id, stream);
+      }
+    }
+    if (streams_.empty()) ticker_.reset();
+    if (!streams_.empty()) on_tick();
+    trouble_.clear();
+  } catch (const std::runtime_error& error) {
+    if (std::exchange(trouble_, error.what()) != error.what()) spdlog::error("{}", trouble_);
+  }
+}
+
+void FolderStreams::tell_room() {
+  if (!room_bytes_ || room_bytes_ == told_room_bytes_) return;
+  if (write_text(places_->memory() / kRoomFile, std::to_string(*room_bytes_))) told_room_bytes_ = room_bytes_;
+}
+
+void FolderStreams::tell(StreamId id, Stream& stream) {
+  std::error_code ignored;
+  fs::create_directory(places_->memory(id), ignored);
+  stream.is_told = std::ranges::all_of(
+      texts_of(stream), [&](const auto& each) { return write_text(places_->memory(id) / each.first, each.second); });
+}
+
+void FolderStreams::save(StreamId id, Stream& stream) {
+  stream.is_saving = true;
+  stream.save_at = kNever;
+  // Coarsely, so that it seldom has to be written.
+  const auto room = room_bytes_ ? Texts{{kRoomFile, std::to_string(*room_bytes_ - *room_bytes_ % kRoomStep)}} : Texts();
+  const auto work = [path = places_->disk(id), texts = texts_of(stream), room] {
+    return save_texts(path, texts) && save_texts(path.parent_path(), room);
+  };
+  writer_->submit(work, [this, &stream](bool is_saved) {
+    stream.is_saving = false;
+    if (!is_saved) stream.save_at = std::min(stream.save_at, loop_.now() + kFullDiskRetry);
+  });
+}
+
+// The disk's goes first, or the memory's could be filled from that again. It may be wanted again meanwhile.
+void FolderStreams::remove(StreamId id, Stream& stream) {
+  stream.is_saving = true;
+  const auto work = [path = places_->disk(id)] {
+    std::error_code error;
+    fs::remove_all(path, error);
+    return !error;
+  };
+  writer_->submit(work, [this, id, &stream](bool is_removed) {
+    stream.is_saving = false;
+    if (!is_removed || !places_) return;
+    std::error_code ignored;
+    fs::remove_all(places_->memory(id), ignored);
+    stream.reader.reset();
+    stream.is_told = false;
+    if (stream.job.feeds.empty() && stream.marks.bookmarks.empty()) streams_.erase(id);
+  });
+}
+
+}  // namespace tidelock

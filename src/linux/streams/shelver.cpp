@@ -1,0 +1,121 @@
+#include "linux/streams/shelver.hpp"
+
+#include "linux/streams/stream_texts.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kMoment = 1s;  // A failover is over by then, and so adds no load to the disks.
+constexpr Duration kDiskPeriod = 500ms;
+constexpr int kMostWrites = 4;
+
+// Gives what went wrong, if anything.
+std::string attempt(const Task& work) {
+  try {
+    work();
+    return "";
+  } catch (const std::exception& error) {
+    return error.what();
+  }
+}
+
+ByteSet first_piece_of(const ByteSet& bytes) {
+  ByteSet piece;
+  std::uint64_t room = kMostPieceBytes;
+  for (auto run = bytes.runs().begin(); run != bytes.runs().end() && room > 0; ++run) {
+    const std::uint64_t count = std::min(room, run->count());
+    piece.add({run->first, run->first + count});
+    room -= count;
+  }
+  return piece;
+}
+
+}  // namespace
+
+Shelver::Shelver(Loop& loop, const StreamPlaces& places, StreamId stream)
+    : loop_(loop),
+      memory_(places.memory(stream)),
+      shelf_(places.disk(stream)),
+      workers_(loop, "shelf", kMostWrites + 1) {
+  needed_.add({0, kForever});
+}
+
+bool Shelver::is_done() const { return writes_ == 0 && (!ring_ || ring_->stretches().empty() || !trouble_.empty()); }
+
+void Shelver::tick() {
+  if (!ring_) ring_ = SampleRing::find(memory_ / kRingFile);
+  // In this order: a ring with no writer does not grow, and a bookmark is set before the samples come.
+  const bool has_writer = ring_ && ring_->writer() != 0;
+  const std::vector<SampleRing::Stretch> all = ring_ ? ring_->stretches() : std::vector<SampleRing::Stretch>();
+  if (const auto file = BookmarkFile::parse(read_text(memory_ / BookmarkFile::kName).value_or("")))
+    needed_ = file->needed();
+  tidy();
+  if (!ring_) return;
+  const ByteSet saved = shelf_.bytes();
+  std::span stretches(all);
+  release(stretches, saved, has_writer);
+  const bool is_idle = !has_writer && stretches.empty();
+  if (!std::exchange(has_shed_, is_idle) && is_idle) ring_->shed_memory();
+
+  ByteSet unsaved;
+  ByteSet old;
+  for (const SampleRing::Stretch& stretch : stretches) {
+    unsaved.add(stretch.span);
+    if (loop_.now() - stretch.begun_at > kMoment) old.add(stretch.span);
+  }
+  unsaved = saved.missing(unsaved.within(needed_));
+  unsaved.remove(writing_);
+  // All that is there goes with the oldest, so that pieces are few.
+  const bool is_due = !has_writer || !unsaved.within(old).empty() || ring_->is_nearly_full(stretches);
+  due_ = is_due ? unsaved : due_.within(unsaved);
+  const auto may_write = [&] {
+    return trouble_.empty() ? writes_ < kMostWrites : writes_ == 0 && loop_.now() - wrote_at_ > kDiskPeriod;
+  };
+  while (is_listed_ && !due_.empty() && may_write()) write(first_piece_of(due_));
+  if (unsaved.empty() && writes_ == 0) trouble_.clear();
+}
+
+void Shelver::release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer) {
+  const bool disk_fails = !trouble_.empty() || (writes_ > 0 && loop_.now() - wrote_at_ > kMoment);
+  for (; stretches.size() > (has_writer ? 1U : 0U); stretches = stretches.subspan(1)) {
+    const ByteSet wanted = needed_.within(stretches.front().span);
+    const std::uint64_t unsaved_bytes = saved.missing(wanted).count();
+    if (unsaved_bytes > 0 && !(has_writer && disk_fails && ring_->is_nearly_full(stretches))) return;
+    ring_->count_dropped(writing_.missing(saved.missing(wanted)).count());
+    ring_->release_before(stretches.front().number + 1, !wanted.empty());
+  }
+}
+
+void Shelver::write(const ByteSet& bytes) {
+  const std::uint64_t room = std::strtoull(read_text(memory_ / ".." / kRoomFile).value_or("").c_str(), nullptr, 10);
+  due_.remove(bytes);
+  writing_.add(bytes);
+  if (writes_++ == 0) wrote_at_ = loop_.now();
+  const auto work = [this, room, spans = ring_->copy(bytes)] { return attempt([&] { shelf_.write(spans, room); }); };
+  workers_.submit(work, [this, bytes](const std::string& failure) {
+    --writes_;
+    writing_.remove(bytes);
+    wrote_at_ = loop_.now();
+    trouble_ = failure.empty() ? "" : "cannot keep samples beyond --hold: " + failure;
+    if (failure.empty()) return;
+    ByteSet lost = bytes.within(needed_);
+    for (const SampleRing::Stretch& stretch : ring_->stretches()) lost.remove(stretch.span);
+    ring_->count_dropped(lost.count());
+  });
+}
+
+void Shelver::tidy() {
+  if (is_tidying_ || loop_.now() - tidied_at_ < kDiskPeriod || (is_listed_ && needed_.covers(shelf_.bytes()))) return;
+  is_tidying_ = true;
+  const auto work = [this, needed = needed_, is_listed = is_listed_] {
+    return attempt([&] { is_listed ? shelf_.remove_all_but(needed) : shelf_.list(); });
+  };
+  workers_.submit(work, [this](const std::string& failure) {
+    is_tidying_ = false;
+    is_listed_ |= failure.empty();
+    tidied_at_ = loop_.now();
+    if (!failure.empty()) trouble_ = failure;
+  });
+}
+
+}  // namespace tidelock

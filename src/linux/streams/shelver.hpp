@@ -1,0 +1,46 @@
+// Decides what becomes of one stream's samples. Those that no bookmark has are let go. Those that have waited for a
+// second are written to the disk, and then let go. If the disk takes no more and the ring is nearly full, the oldest
+// are dropped and counted, so that a run which is keeping up does not starve behind one that waits.
+#pragma once
+
+#include "linux/os/worker_pool.hpp"
+#include "linux/streams/sample_ring.hpp"
+#include "linux/streams/shelf.hpp"
+#include "linux/streams/stream_places.hpp"
+
+namespace tidelock {
+
+inline constexpr Duration kShelvingPeriod = 50ms;
+
+class Shelver {
+ public:
+  Shelver(Loop& loop, const StreamPlaces& places, StreamId stream);
+
+  void tick();  // Throws Failure if the process lacks the means.
+  const SampleRing* ring() const { return ring_.get(); }
+  bool is_done() const;  // All is on the disk that can be.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  void release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer);
+  void write(const ByteSet& bytes);
+  void tidy();
+
+  Loop& loop_;
+  std::filesystem::path memory_;
+  std::unique_ptr<SampleRing> ring_;
+  Shelf shelf_;
+  ByteSet needed_;
+  ByteSet due_;
+  ByteSet writing_;
+  int writes_ = 0;
+  Time wrote_at_{};  // When a write last ended, or the first of those under way began.
+  bool is_listed_ = false;
+  bool is_tidying_ = false;
+  Time tidied_at_ = -kNever;
+  bool has_shed_ = false;
+  std::string trouble_;  // Of the last write.
+  WorkerPool workers_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,332 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "core/checksum.hpp"
+#include "core/codec.hpp"
+#include "core/machine.hpp"
+#include "linux/streams/folder_streams.hpp"
+#include "linux/streams/shelver.hpp"
+#include "support.hpp"
+
+namespace tidelock {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr double kRate = 100'000;
+constexpr RunId kRun = 0xabc;
+
+ByteSet set_of(std::initializer_list<ByteSpan> spans) {
+  ByteSet set;
+  for (const ByteSpan span : spans) set.add(span);
+  return set;
+}
+
+Buffer samples_of(ByteSpan span) { return patterned(span.count(), span.first); }
+
+// An agent, the service and a receiver, each of which can die by itself.
+struct Stream : testing::Test {
+  Stream() { start_agent(); }
+
+  void start_agent() { agent.emplace(loop, folder.path); }
+  void open() {
+    agent->mark(id, {kRun, 1, {0, kForever}});
+    agent->open(job, kRun, 1);
+    agent->tick();
+    start_service();
+    start_receiver();
+  }
+  void start_service() {
+    shelver.emplace(loop, places.emplace(folder.path), id);
+    shelving.emplace(loop, 5ms, [this] { shelver->tick(); });
+  }
+  void stop_service() { shelving.reset(), shelver.reset(), places.reset(); }
+  void start_receiver() {
+    receiver.emplace(agent->places().memory(id) / kRingFile, kRate, 2s);
+    agent->tick();
+  }
+  void cut_power() {
+    const fs::path memory = agent->places().memory();
+    stop_service(), receiver.reset(), agent.reset();
+    fs::remove_all(memory);
+    start_agent();
+  }
+  std::size_t hear(ByteSpan span, Duration age = 0s) {
+    return receiver->add(span.first, samples_of(span).view(), loop.now() - age);
+  }
+  void mark(ByteSpan wanted, const ByteSet& kept = {}) { agent->mark(id, {kRun, 1, wanted, kept}); }
+  void wait(Duration time) {
+    ASSERT_TRUE(run_until(loop, [&, end = loop.now() + time] { return loop.now() > end; }));
+  }
+  ByteSet on_disk() const {
+    Shelf shelf(folder.path / kStreamsFolder / fmt::format("{:016x}", id));
+    shelf.list();
+    return shelf.bytes();
+  }
+  [[nodiscard]] bool comes_to_disk(const ByteSet& bytes) {
+    return run_until(loop, [&] { return on_disk() == bytes; });
+  }
+  // The bytes that it gives, each of which must be right.
+  ByteSet read(ByteSpan span = {0, kForever}) {
+    const auto spans = await<std::vector<SampleSpan>>(loop, [&](auto done) { agent->read(id, span, done); });
+    for (const SampleSpan& each : spans)
+      EXPECT_TRUE(each.values == samples_of({each.first, each.first + each.values.size()})) << each.first;
+    EXPECT_EQ(spans.size(), bytes_of(spans).runs().size());
+    return bytes_of(spans);
+  }
+
+  ScratchFolder folder;
+  EventLoop loop;
+  const StreamJob job{"tidelock receive --listen 'a\nb'", 1000, 100, 1'800'000'000, true, 17};
+  StreamId id = FolderStreams(loop, folder.path).name_of(job);
+  std::optional<FolderStreams> agent;
+  std::optional<StreamPlaces> places;
+  std::optional<Shelver> shelver;
+  std::optional<Ticker> shelving;
+  std::optional<SampleRingWriter> receiver;
+};
+
+TEST_F(Stream, AMachineWithNoStreamMakesNoFolder) {
+  agent->leave_room(5);
+  agent->close(id, kRun, 1);
+  EXPECT_EQ(agent->look(id).reception, Reception::closed);
+  wait(120ms);
+  EXPECT_TRUE(fs::is_empty(folder.path));
+}
+
+TEST_F(Stream, SamplesAreReadFromMemoryWithTheirGaps) {
+  open();
+  hear({100, 9000}), hear({9000, 9500}), hear({12'000, 13'000});
+  EXPECT_EQ(agent->look(id).held, set_of({{100, 9500}, {12'000, 13'000}}));
+  EXPECT_EQ(read({5000, 12'001}), set_of({{5000, 9500}, {12'000, 12'001}}));
+  EXPECT_FALSE(agent->look(id).is_from_disk);
+}
+
+TEST_F(Stream, SamplesThatAreLoggedInTimeNeverReachTheDiskAndLeaveTheirRoom) {
+  open();
+  for (Round first = 0; first < 2'000'000; first += 100'000) {
+    ASSERT_EQ(hear({first, first + 100'000}), 100'000);
+    ASSERT_EQ(read({first, kForever}), set_of({{first, first + 100'000}}));
+    mark({first + 100'000, kForever});
+    agent->tick();
+    shelver->tick();
+  }
+  EXPECT_TRUE(on_disk().empty());
+}
+
+TEST_F(Stream, SamplesThatHaveWaitedOutlastAPowerCut) {
+  open();
+  hear({0, 50'000}, 2s), hear({60'000, 70'000});
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 50'000}, {60'000, 70'000}})));
+  cut_power();
+  EXPECT_EQ(agent->list(), std::vector{id});
+  EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 1, {0, kForever}}}));
+  EXPECT_EQ(JobFile::parse(content_of(agent->places().memory(id) / JobFile::kName)).job, job);
+  EXPECT_EQ(agent->look(id).reception, Reception::absent);
+  EXPECT_TRUE(agent->look(id).is_from_disk);
+  EXPECT_EQ(read(), set_of({{0, 50'000}, {60'000, 70'000}}));
+}
+
+TEST_F(Stream, MemoryOutlastsTheReceiverTheServiceAndTheAgent) {
+  open();
+  stop_service();
+  hear({0, 50'000});
+  receiver.reset(), agent.reset();
+  start_agent();
+  EXPECT_EQ(read(), set_of({{0, 50'000}}));
+  start_receiver();
+  hear({70'000, 90'000});
+  EXPECT_EQ(read(), set_of({{0, 50'000}, {70'000, 90'000}}));
+}
+
+TEST_F(Stream, NoSampleIsDeniedOnItsWayToTheDisk) {
+  open();
+  std::minstd_rand random(1);
+  for (Round end = 10'000; end < 1'500'000; end += 10'000) {
+    ASSERT_TRUE(run_until(loop, [&] { return receiver->ring().stretches().size() < 20; }));
+    ASSERT_EQ(hear({end - 10'000, end}, 2s), 10'000);
+    receiver->tell({loop.now(), loop.now(), end, true});
+    wait(random() % 15 * 1ms);
+    if (random() % 3 != 0) continue;
+    const StreamState state = agent->look(id);
+    ASSERT_TRUE(state.held.covers(ByteSpan{0, state.settled})) << state.held.to_string() << " " << state.settled;
+    ASSERT_EQ(read(), set_of({{0, end}}));
+  }
+  EXPECT_TRUE(run_until(loop, [&] { return agent->look(id).settled == 1'490'000; }));
+}
+
+TEST_F(Stream, APieceGoesOnlyWhenNoBookmarkHasAnyOfIt) {
+  open();
+  agent->mark(id, {kRun + 1, 0, {20'000, 21'000}});
+  for (Round first = 0; first < 40'000; first += 10'000) {
+    hear({first, first + 10'000}, 2s);
+    ASSERT_TRUE(comes_to_disk(set_of({{0, first + 10'000}})));
+  }
+  mark({40'000, kForever}, set_of({{5, 6}}));
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 10'000}, {20'000, 30'000}})));
+  agent->unmark(id, kRun + 1, 0);
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 10'000}})));
+}
+
+TEST_F(Stream, SamplesThatComeAfterTheirFlagsAreKept) {
+  open();
+  mark({90'000, kForever}, set_of({{10'000, 20'000}}));
+  agent->tick();
+  hear({0, 30'000}, 2s);
+  EXPECT_TRUE(comes_to_disk(set_of({{10'000, 20'000}})));
+}
+
+TEST_F(Stream, AFullDiskDropsTheOldestOnlyBeyondTheHoldAndCountsThem) {
+  agent->leave_room(kForever);
+  open();
+  hear({0, 200'000}, 2s);
+  ASSERT_TRUE(run_until(loop, [&] { return !shelver->trouble().empty(); }));
+  EXPECT_THAT(shelver->trouble(), HasSubstr("no room"));
+  wait(50ms);
+  EXPECT_EQ(read(), set_of({{0, 200'000}}));
+  for (Round end = 200'000; end < 900'000; shelver->tick()) end += hear({end, 900'000}, 2s);
+  agent->leave_room(0);
+  ASSERT_TRUE(run_until(loop, [&] { return on_disk().end() == 900'000; }));
+  const ByteSet held = read();
+  EXPECT_TRUE(held.covers(ByteSpan{700'000, 900'000}));
+  EXPECT_TRUE(run_until(loop, [&] { return agent->look(id).dropped_bytes == 900'000 - held.count(); }));
+}
+
+TEST_F(Stream, ADamagedPieceIsNeverGivenOutAndIsNamed) {
+  open();
+  hear({0, 5000}, 2s);
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+  cut_power();
+  std::fstream(agent->places().disk(id) / "0-5000-5000").seekp(999) << '\xff';
+  EXPECT_TRUE(read().empty());
+  EXPECT_TRUE(agent->look(id).held.empty());
+  EXPECT_THAT(agent->look(id).trouble, HasSubstr("0-5000-5000 of its samples is damaged"));
+}
+
+TEST_F(Stream, DamagedBookmarksDeleteNothing) {
+  open();
+  hear({0, 5000}, 2s);
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+  agent->close(id, kRun, 1);
+  const fs::path marks = agent->places().disk(id) / BookmarkFile::kName;
+  const fs::path memory = agent->places().memory();
+  stop_service(), receiver.reset(), agent.reset();
+  std::fstream(marks).seekp(26) << '9';
+  fs::remove_all(memory);
+  start_agent(), start_service();
+  wait(700ms);
+  EXPECT_EQ(read(), set_of({{0, 5000}}));
+}
+
+TEST_F(Stream, OnlyAReceiverWithAPulseSpeaksOfItsAntenna) {
+  open();
+  EXPECT_EQ(agent->look(id).reception, Reception::absent);
+  receiver->tell({loop.now() + 1min, loop.now(), 7, true});
+  EXPECT_EQ(agent->look(id).reception, Reception::hearing);
+  EXPECT_EQ(agent->look(id).pid, getpid());
+  const Time later = loop.now() + 1min;
+  receiver->tell({later, later - 3s, 7, false});
+  EXPECT_EQ(agent->look(id).reception, Reception::silent);
+  EXPECT_EQ(agent->look(id).silent_for, 3s);
+  receiver->tell({loop.now() - 1s, {}, 7, false});
+  EXPECT_EQ(agent->look(id).reception, Reception::absent);
+  receiver->tell({later, {}, 7, false});
+  receiver.reset();
+  EXPECT_EQ(agent->look(id).reception, Reception::absent);
+}
+
+TEST_F(Stream, ItIsClosedWhenNoRunHasItOpenAndGoesWithItsLastBookmark) {
+  open();
+  agent->open(job, kRun + 1, 0);
+  hear({0, 5000});
+  agent->close(id, kRun, 1);
+  receiver.reset();
+  wait(120ms);
+  EXPECT_EQ(agent->look(id).reception, Reception::absent);
+  agent->close(id, kRun + 1, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return agent->look(id).reception == Reception::closed; }));
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+  EXPECT_EQ(read(), set_of({{0, 5000}}));
+  agent->unmark(id, kRun, 1);
+  ASSERT_TRUE(run_until(loop, [&] { return agent->list().empty(); }));
+  EXPECT_FALSE(fs::exists(places->disk(id)) || fs::exists(places->memory(id)));
+}
+
+TEST_F(Stream, TheOriginIsNoPartOfItsName) {
+  StreamJob other = job;
+  other.rehearsal_origin_s = 99;
+  EXPECT_EQ(agent->name_of(other), id);
+  other.start = 5;
+  EXPECT_NE(agent->name_of(other), id);
+}
+
+TEST_F(Stream, ASecondWriterIsRefused) {
+  open();
+  EXPECT_THAT(error_of<Failure>([&] { SampleRingWriter(places->memory(id) / kRingFile, kRate, 2s); }),
+              HasSubstr("another receiver"));
+}
+
+TEST_F(Stream, MemoryThatWasLeftIsFreedOnceItsFolderHasGone) {
+  open();
+  stop_service();
+  hear({0, 5000});
+  const fs::path memory = agent->places().memory();
+  receiver.reset(), agent.reset();
+  const ScratchFolder other;
+  places.emplace(other.path);
+  EXPECT_TRUE(fs::exists(memory));
+  fs::remove_all(folder.path);
+  places.emplace(other.path);
+  EXPECT_FALSE(fs::exists(memory));
+}
+
+TEST_F(Stream, AReaderNeverGetsBytesThatWereWrittenOver) {
+  open();
+  stop_service();
+  const auto ring = SampleRing::find(agent->places().memory(id) / kRingFile);
+  std::atomic<bool> is_over = false;
+  const std::jthread writer([&] {
+    for (Round end = 0; end < 100'000'000; end += receiver->add(end, samples_of({end, end + 3000}).view(), {})) {
+      if (const auto all = ring->stretches(); all.size() > 3) ring->release_before(all.back().number - 1, false);
+    }
+    is_over = true;
+  });
+  for (std::size_t copied = 0; !is_over || copied == 0;) {
+    for (const SampleSpan& each : ring->copy(set_of({{0, kForever}}))) {
+      ASSERT_TRUE(each.values == samples_of({each.first, each.first + each.values.size()}));
+      ++copied;
+    }
+  }
+}
+
+// As 0327ea23 wrote them.
+void put_old_piece(const ScratchFolder& folder, const std::string& meaning, const ByteSet& bytes, int serial) {
+  const Buffer index = encode(bytes);
+  std::string rest = fmt::format("{:08x}{}", index.size(), index.text());
+  for (const ByteSpan run : bytes.runs()) rest += samples_of(run).text();
+  folder.put(fmt::format("{}/spools/3-77/{}-{}-{}-{}", run_folder(kRun), meaning, bytes.next(0), bytes.end(), serial),
+             fmt::format("{:08x}{}", checksum(Buffer(rest).view()), rest));
+}
+
+TEST_F(Stream, AnOldSpoolBecomesAClosedStreamAndAnEarlierCommandsSamplesAreOnlyKept) {
+  put_old_piece(folder, "ffffffffffffffff", set_of({{0, 900}}), 1);
+  put_old_piece(folder, "1234567812345678", set_of({{1000, 2000}, {3000, 4000}}), 2);
+  put_old_piece(folder, "1234567812345678", set_of({{4000, 9000}}), 10);
+  start_agent();
+  std::vector<StreamId> ids = agent->list();
+  ASSERT_EQ(ids.size(), 2);
+  if (agent->bookmarks(ids[0]).at(0).wanted.empty()) std::swap(ids[0], ids[1]);
+  id = ids[0];
+  EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 3, {1000, 9000}}}));
+  EXPECT_TRUE(run_until(loop, [&] { return agent->look(id).reception == Reception::closed; }));
+  EXPECT_EQ(read(), set_of({{1000, 2000}, {3000, 9000}}));
+  id = ids[1];
+  EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 3, {}, set_of({{0, 900}})}}));
+  EXPECT_EQ(read(), set_of({{0, 900}}));
+  EXPECT_TRUE(fs::is_empty(folder.path / run_folder(kRun) / "spools"));
+}
+
+}  // namespace
+}  // namespace tidelock
