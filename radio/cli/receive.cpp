@@ -46,22 +46,12 @@ class Progress {
       fmt::print(stderr, "{}\n", notice_);
   }
 
-  void tell_agent() {
-    const Warmth was = std::exchange(warmth_, forwarder_.warmth());
-    if (was != warmth_) tidelock::tell_agent(standby_word(warmth_));
-    const Rounds before = std::exchange(held_, forwarder_.held());
-    if (!before.empty() || !held_.empty())
-      tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, held_.first, held_.end));
-  }
-
  private:
   bool json_;
   Intake& intake_;
   const radio::Backlog& backlog_;
   const radio::Forwarder& forwarder_;
   Round acked_ = 0;
-  Warmth warmth_ = Warmth::cold;
-  Rounds held_;
   std::string notice_;
 };
 
@@ -149,7 +139,6 @@ void vouch_for(const std::string& capture, radio::Receiver& receiver, const radi
 }
 
 int receive(const ReceiveOptions& options) {
-  if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets, true);
   const LogId log = session.await_feed(options.node);
@@ -186,7 +175,7 @@ int receive(const ReceiveOptions& options) {
   if (options.packets.pcap.empty()) {
     const Round end = lacks_end ? furthest_end(session.view(), log, receiver->bytes_per_s()) : *from;
     expect_stream(receiver->sequencer(), session.view(), log, end, stream, receiver->bytes_per_s());
-    folder.emplace(session.loop(), session.view().plan().run, log, session.view().sender_of(log).token != 0);
+    folder.emplace(session.loop(), session.view().plan().run, log);
     spool.emplace(*folder, receiver->backlog(), receiver->sequence(),
                   meaning_of(options.packets, stream, receiver->bytes_per_s()));
     if (receiver->backlog().away_bytes() > 0)
@@ -225,8 +214,7 @@ int receive(const ReceiveOptions& options) {
     if (reads_capture && teller && std::exchange(told, round) != round)
       tell_agent(fmt::format("{}{}", kSourceIsAt, round));
   };
-  if (SourceEnvironment::of_this_process() != nullptr)
-    teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(), tell_place(); });
+  if (SourceEnvironment::of_this_process() != nullptr) teller.emplace(session.loop(), 50ms, tell_place);
   // A source has no next file, and nobody to read its exit code.
   const bool vouches = reads_capture && !teller;
   radio::Comparer comparer(session.view(), log);

@@ -5,7 +5,6 @@
 #include "linux/disk/file_io.hpp"
 #include "linux/disk/listing.hpp"
 #include "linux/disk/private_folder.hpp"
-#include "linux/host/source_environment.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -22,12 +21,9 @@ fs::path folder_of_user() {
 
 }  // namespace
 
-SpoolFolder::SpoolFolder(Loop& loop, RunId run, LogId feed, bool is_source)
-    : is_source_(is_source), workers_(std::in_place, loop, "spool", kThreads) {
+SpoolFolder::SpoolFolder(Loop& loop, RunId run, LogId feed) : workers_(std::in_place, loop, "spool", kThreads) {
   const std::string prefix = fmt::format("{:016x}-{}-", run, feed);
-  path_ = is_source ? fs::path(SourceEnvironment::of_this_process()->job.spool)
-                    : folder_of_user() / fmt::format("{}{:x}", prefix, loop.random());
-  if (is_source) return;
+  path_ = folder_of_user() / fmt::format("{}{:x}", prefix, loop.random());
   // It takes over from one that has died. Another of the same feed may be alive.
   try {
     for (const fs::directory_entry& entry : list_entries(path_.parent_path())) {
@@ -45,17 +41,16 @@ SpoolFolder::SpoolFolder(Loop& loop, RunId run, LogId feed, bool is_source)
 
 std::vector<std::string> SpoolFolder::list() {
   std::vector<std::string> names;
-  if (!is_source_ && !folder_) return names;
+  if (!folder_) return names;
   for (const fs::directory_entry& entry : list_entries(path_)) names.push_back(entry.path().filename());
   return names;
 }
 
 void SpoolFolder::write_now(const std::string& name, const Buffers& bytes, std::uint64_t leaving_bytes) {
   if (const std::lock_guard lock(making_); !folder_ || !fs::exists(path_)) {
-    if (!is_source_) make_private(path_.parent_path());
+    make_private(path_.parent_path());
     folder_.emplace(path_).try_lock();
   }
-  if (is_source_) leaving_bytes += SourceEnvironment::of_this_process()->room_to_leave();
   Folder folder(path_);
   const Folder::Extent all{0, bytes};
   const bool fits = folder.free_bytes() >= Buffer::total_size(bytes) + leaving_bytes + kMarginBytes;
@@ -87,7 +82,7 @@ void SpoolFolder::remove(const std::string& name) {
 void SpoolFolder::discard() {
   workers_.reset();
   std::error_code ignored;
-  if (is_source_ || folder_) fs::remove_all(path_, ignored);
+  if (folder_) fs::remove_all(path_, ignored);
 }
 
 }  // namespace tidelock::cli

@@ -1,4 +1,4 @@
-// Where a live receiver's spool lies: in its agent's folder if it is a source, and otherwise in $TMPDIR or /var/tmp.
+// Where a live receiver's spool lies: in $TMPDIR or /var/tmp.
 // Nothing is made until it is needed, and no failure of that disk ends the receiver.
 #pragma once
 
@@ -10,7 +10,7 @@ namespace tidelock::cli {
 
 class SpoolFolder final : public radio::SpoolFiles {
  public:
-  SpoolFolder(Loop& loop, RunId run, LogId feed, bool is_source);
+  SpoolFolder(Loop& loop, RunId run, LogId feed);
 
   std::vector<std::string> list() override;
   void write(const std::string& name, Buffers bytes, std::uint64_t leaving_bytes,
@@ -22,7 +22,6 @@ class SpoolFolder final : public radio::SpoolFiles {
  private:
   void write_now(const std::string& name, const Buffers& bytes, std::uint64_t leaving_bytes);
 
-  bool is_source_;
   std::filesystem::path path_;
   std::mutex making_;
   std::optional<Folder> folder_;

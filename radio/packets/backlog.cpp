@@ -27,13 +27,8 @@ std::optional<Round> Backlog::first_with_samples(Round from) const {
 
 void Backlog::flag_up_to(Position position) {
   if (position <= end_) return;
-  if (end_ == first_ || position - end_ >= outage_bytes_) {
+  if (end_ == first_ || position - end_ >= outage_bytes_)
     outages_.push_back({ready(), divide_up(position, round_bytes_)});
-  } else {  // The worst is forgotten in ten seconds.
-    recent_loss_ =
-        std::min(recent_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_) / 5);
-    heavy_loss_ = std::min(heavy_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_));
-  }
   end_ = position;
 }
 
@@ -41,11 +36,9 @@ bool Backlog::append(Buffer values) {
   Stretch stretch{end_, std::move(values)};
   if (!stretch.values.empty() && stretch.values.view().front() != kFlagByte) last_sound_round_ = ready();
   end_ = stretch.end();
-  recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
-  heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);
   if (stretch.position < begin_) on_passed_over(stretch.position, stretch.values.slice(0, begin_ - stretch.position));
   if (end_ <= begin_) return true;
-  if (is_full()) return dropped_end_ = end_, false;
+  if (is_full()) return false;
   bytes_ += stretch.values.size();
   stretches_.push_back(std::move(stretch));
   return true;
@@ -105,29 +98,6 @@ RoundSet Backlog::lacking(Rounds rounds) const {
   for (auto away = away_.upper_bound(all.first); away != away_.end() && away->second.first < all.end; ++away)
     lacking.remove({away->second.within(all).first - all.first, away->second.end - all.first});
   return lacking;
-}
-
-void Backlog::mend(Round first, const Buffer& frames, const RoundSet& lacking) {
-  const Rounds rounds = Rounds{first, first + frames.size() / round_bytes_}.within({first_kept(), ready()});
-  if (rounds.empty() || is_full() || first_away(rounds.first) < rounds.end) return;
-  const std::size_t skipped = (rounds.first - first) * round_bytes_;
-  const Buffer own = this->frames(rounds.first, rounds.count());
-  const RoundSet gaps = this->lacking(rounds);
-  const RoundSet offered_in_frames = lacking.missing(Rounds{skipped, skipped + own.size()});
-  RoundSet offered;
-  for (const Rounds run : offered_in_frames.runs()) offered.add({run.first - skipped, run.end - skipped});
-  const auto part = [&](Rounds bytes) { return frames.slice(skipped + bytes.first, bytes.count()); };
-
-  const RoundSet shared = gaps.missing(offered);
-  for (const Rounds bytes : shared.runs()) {
-    if (std::memcmp(part(bytes).data(), own.data() + bytes.first, bytes.count()) != 0) return;
-  }
-  const RoundSet mended = gaps.within(offered);
-  for (const Rounds bytes : mended.runs()) {
-    const Position position = position_of_round(rounds.first, round_bytes_) + static_cast<Position>(bytes.first);
-    stretches_.insert(std::ranges::upper_bound(stretches_, position, {}, &Stretch::position), {position, part(bytes)});
-    bytes_ += bytes.count();
-  }
 }
 
 void Backlog::pass_over(Round round) {

@@ -37,15 +37,6 @@ class Backlog {
 
   std::optional<Round> first_with_samples(Round from) const;
 
-  // It has had packets, and has no outage among the rounds that it still keeps.
-  bool is_unbroken() const { return end_ > first_ && outages_.empty(); }
-
-  // Shorter gaps have lately made up more than 1% of the stream, or 10 ms at once.
-  bool is_lossy() const { return recent_loss_ >= static_cast<double>(outage_bytes_) / 50; }
-
-  // More than 10%, or 50 ms at once.
-  bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
-  bool lacks_dropped_samples() const { return dropped_end_ > begin_; }  // For want of room, of rounds that it keeps.
   bool is_half_full() const { return bytes_ + away_bytes_ >= most_bytes_ / 2; }
 
   // What it has now, up to so much, does not count against its limit. The room is taken back as that is logged.
@@ -61,9 +52,6 @@ class Backlog {
   Buffer frames(Round first, Round count) const { return Buffer::join(parts(first, count)); }
   RoundSet flagged(Rounds rounds) const;  // Those of them that lack any samples.
   RoundSet lacking(Rounds rounds) const;  // The same by bytes, from the start of those rounds.
-  // Fills its gaps from another receiver's frames, but for the bytes that that one lacks. It takes nothing if the two
-  // differ where both have samples, since they then hear different streams.
-  void mend(Round first, const Buffer& frames, const RoundSet& lacking);
   Round first_kept() const { return begin_ / round_bytes_; }
   void forget_before(Round round);
   // Gives `take` the samples before `end`, and forgets as many bytes as that says it took. Returns how far it got.
@@ -99,10 +87,7 @@ class Backlog {
   Position first_;
   Position begin_;
   Position end_;
-  Position dropped_end_ = 0;
   std::optional<Round> last_sound_round_;
-  double recent_loss_ = 0;
-  double heavy_loss_ = 0;
 };
 
 }  // namespace tidelock::radio

@@ -7,16 +7,10 @@
 // But one that has just started, or has been cut off, must not put flags where another has the samples and is only
 // behind. So before it flags an outage, it waits until the log has stopped gaining samples. Meanwhile it claims the
 // first round after the outage, so that no flags can pass that.
-//
-// One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
-// machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
-// or a gap of its own while it is losing packets. For a lone gap it asks the standby; see mender.hpp. A former head may
-// only have paused, and is waited for as long as its receiver can hold samples. No such wait uses up this one's hold.
 #pragma once
 
 #include "client/feed_client.hpp"
 #include "log/reader.hpp"
-#include "radio/packets/mender.hpp"
 #include "radio/packets/receiver.hpp"
 
 namespace tidelock::radio {
@@ -40,35 +34,19 @@ class Forwarder {
 
   // The receiver was begun at a round that the log may have passed. Nothing is sent until the end is known.
   void await_end(std::function<void(Round)> on_found) { on_found_ = std::move(on_found), lacks_end_ = true; }
-  // Is called whenever all gaps in the backlog have been noted, so that parts of it may be put away.
+  // Is called whenever parts of the backlog may be put away.
   Task on_scanned = [] {};
 
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
   const std::string& notice() const { return notice_; }
-  Warmth warmth() const;
-  Rounds held() const;  // The first unbroken rounds that it has for the log.
 
  private:
-  struct Gap {
-    Rounds rounds;
-    Time seen_at{};
-    bool is_asked_for = false;
-  };
-
-  Round first_awaited_gap() const;
   bool is_closed() const { return view_.plan().unproven || view_.plan().logs[log_].tail.state != TailState::open; }
-  bool has_others() const { return view_.plan().listed.contains(log_); }
-  void watch_cluster();
-  void watch_old_gaps();
-  bool awaits_store() const;
   void open();
-  void watch_backlog();
-  bool awaits_standby(Rounds outage) const;
   std::optional<Round> first_held_back() const;
   std::optional<Round> round_to_claim();
   void send();
-  void stand_by();
   void catch_up();
   bool is_behind_log() const;
   void show_life(Round log_end);
@@ -88,31 +66,14 @@ class Forwarder {
   Backlog& backlog_;
   Round acked_;
   Position heard_end_;
-  Time heard_at_ = -kNever;  // When the backlog last grew,
-  Duration heard_after_{};   // and how long it had not.
-  Round ready_ = 0;          // As of `ready_at_`,
-  Round ready_earlier_ = 0;  // and the time before.
-  Time ready_at_{};
+  Time heard_at_ = -kNever;  // When the backlog last grew.
   std::optional<Round> held_back_;
   Time unfinished_since_{};
-  Round seasoned_ = 0;                  // Ready since the last sending, so a rival of its packets has had time to come.
-  std::map<Round, Time> outages_seen_;  // By their ends: since when this has had them to flag.
-  std::deque<Gap> gaps_;                // All that are not yet logged, however short,
-  Round scanned_ = 0;                   // up to this round.
-  Time waiting_since_ = kNever;         // For a standby.
-  Time stood_by_at_ = -kNever;
-  Time was_open_at_ = -kNever;
-  Round waited_end_ = 0;         // Rounds below this were due while the feed waited. Those who have them may be cold.
-  Time held_up_since_ = kNever;  // By a gap among those.
-  Round held_up_at_ = 0;
-  int unanswered_ = 0;
-  Time store_was_silent_at_ = -kNever;
-  Time other_was_down_at_ = -kNever;
+  Round seasoned_ = 0;  // Ready since the last sending, so a rival of its packets has had time to come.
   EndFinder finder_;
   LogReader reader_;
-  Mender mender_;
   std::optional<FeedClient> client_;
-  bool lacks_end_ = false;  // It has been refused or has stood by, and must find where to go on from.
+  bool lacks_end_ = false;  // It has been refused, and must find where to go on from.
   bool finding_ = false;
   Time found_at_{};
   Duration answered_after_{};

@@ -16,7 +16,6 @@ class SimSource final : public SourceProcess {
   Process& process() const { return process_; }
   void be_a_client(std::function<void(ClusterView&)> main);  // It runs once the plan has come.
   void print(std::function<Buffer()> next);                  // For as long as that gives more, and the process lives.
-  void say(Warmth warmth) { warmth_ = warmth; }
   // It will not be killed, as a daemon would not be. What this returns expires when the agent gives it up.
   std::weak_ptr<void> escape() { return escapee_ = std::make_shared<int>(); }
 
@@ -24,8 +23,6 @@ class SimSource final : public SourceProcess {
   void want(std::size_t bytes) override;
   bool frozen() const override { return process_.paused(); }
   std::optional<std::string> ending() const override;
-  Warmth warmth() const override { return warmth_; }
-  Rounds held() const override { return {}; }
   Time last_spoke_at() const override { return -kNever; }
   std::string last_message() const override { return {}; }
 
@@ -37,7 +34,6 @@ class SimSource final : public SourceProcess {
   SourceJob job_;
   std::function<Buffer()> next_;
   std::shared_ptr<void> escapee_;
-  Warmth warmth_ = Warmth::unsaid;
   Buffer pipe_;
   std::size_t wanted_ = 0;
   bool is_delivering_ = false;

@@ -37,14 +37,4 @@ enum class Listing : std::uint8_t {
   closing,    // It runs none, and is listed for the samples that it may still have.
 };
 
-// By a source's own word: whether it could take over without a loss.
-enum class Warmth : std::uint8_t {
-  unsaid,
-  unable,  // Never, since it cannot tell which rounds its frames are for.
-  deaf,    // It is getting no packets.
-  cold,    // It lacks frames that the log does not have yet.
-  lossy,   // It is missing some of its packets, so it is no better than a head that is too.
-  warm,
-};
-
 }  // namespace tidelock

@@ -12,7 +12,7 @@ struct Sender {
   // rest.
   std::uint64_t token = 0;
   HostId host = 0;      // Of any other, if it is to draw the head there.
-  std::string machine;  // Not sent: where that source was started. It stands by while the head is elsewhere.
+  std::string machine;  // Not sent: where that source was started. It sends nothing while the head is elsewhere.
   // Its frames for these rounds of an output may not be those of the first time, so they replace no saved one.
   RoundSet unchecked;
   TL_FIELDS(token, host, unchecked)
@@ -129,17 +129,6 @@ struct Detour {
   TL_FIELDS(run, to, log)
 };
 
-// Between a feed's source and those that stand by, by way of the head's machine, which passes it on to the other side.
-// The source asks for rounds in which it lacks samples. The body of an answer is their frames.
-struct Mend {
-  static constexpr std::uint8_t kType = 9;
-  RunId run = 0;
-  LogId log = 0;
-  MachineId standby = kNoMachine;  // Who sends it, unless that is the source at the head.
-  RoundSet rounds;
-  RoundSet lacking;  // Bytes of the body that stand for samples which the standby lacks too.
-  Incarnation to = 0;
-  TL_FIELDS(run, to, log, standby, rounds, lacking)
-};
+// Types 10 and 11 are in agent/sources/pull.hpp.
 
 }  // namespace tidelock

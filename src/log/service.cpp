@@ -97,7 +97,6 @@ void LogService::receive(Session& session, const Message& message) {
     return send(*session.head, append, {message.body});
   }
   if (message.type == Detour::kType) return lead_to_head(session, expect<Detour>(message));
-  if (message.type == Mend::kType) return pass_on(session, message);
   if (message.type == Fetch::kType) {
     well_formed(session.connection->queued_bytes() <= kMaxMessageBytes, "a reader that does not read");
     well_formed(!std::exchange(session.busy, true), "a reader that does not wait for its answer");
@@ -130,18 +129,6 @@ void LogService::lead_to_head(Session& session, const Detour& detour) {
 void LogService::ask_head(Session& session, const Fetch& request, MachineId head) {
   if (!session.asker) session.asker = std::make_unique<Fetcher>(host_.access);
   session.asker->fetch(request, {head}, [&session](const Fetched& answer, const Frames&) { session.reply(answer); });
-}
-
-// What does not fit is dropped, and will be asked for again.
-void LogService::pass_on(Session& session, const Message& message) {
-  const auto mend = expect<Mend>(message);
-  if (!session.connection->may_write() || find(mend.run, mend.log) == nullptr) return sessions_.close(session);
-  const bool stands_by = mend.standby != kNoMachine;
-  session.mends = {mend.log, stands_by};
-  for (auto& [id, other] : sessions_) {
-    if (other.mends == std::pair(mend.log, !stands_by) && other.connection->queued_bytes() < kLogWindowBytes)
-      other.connection->send(message.type, message.head, {message.body});
-  }
 }
 
 void LogService::Session::reply(const Fetched& answer, Buffers records) {

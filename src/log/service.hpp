@@ -50,7 +50,6 @@ class LogService {
     ConnectionPtr head;              // For a writer on a detour.
     std::unique_ptr<Fetcher> asker;  // For a reader on one.
     Incarnation head_is = 0;
-    std::optional<std::pair<LogId, bool>> mends;  // For a source: its feed, and whether it stands by.
     Lifetime request;
     bool busy = false;  // Each fetch costs a read from the disk, so they must not pile up.
 
@@ -61,13 +60,12 @@ class LogService {
   void receive(Session& session, const Message& message);
   void ask_head(Session& session, const Fetch& request, MachineId head);
   void lead_to_head(Session& session, const Detour& detour);
-  void pass_on(Session& session, const Message& message);
   void serve(Session& session, const Fetch& request, bool may_wait, bool has_turn = false);
 
   LogHost host_;
   Witness witness_;
   HeldLogs logs_;
-  Sessions<Session> sessions_;  // Readers, writers on a detour, and sources that mend each other's gaps.
+  Sessions<Session> sessions_;  // Readers, and writers on a detour.
   Repairer repairer_;
   Scrubber scrubber_;
   ReadBacks read_backs_;

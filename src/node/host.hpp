@@ -42,7 +42,6 @@ struct SourceJob {
   // Its agent's, through which it asks etcd if it has no way of its own.
   std::string address;
   std::uint64_t incarnation = 0;
-  std::string spool;  // The folder for samples that it cannot hold in memory. It may not exist yet.
 };
 
 // Destroying it kills the command, with all that it has started, and ends its callbacks.
@@ -55,12 +54,9 @@ class SourceProcess {
   virtual bool frozen() const = 0;
   // Such as "exited with code 2". Nothing until all that it printed has been taken.
   virtual std::optional<std::string> ending() const = 0;
-  virtual Warmth warmth() const = 0;
-  virtual Rounds held() const = 0;  // By its own word: the first unbroken rounds that it has for the log.
   // By its own word, if it has just moved on. A recording may begin before round 0.
   virtual std::optional<std::int64_t> is_at() const { return {}; }
-  virtual std::string note() const { return {}; }      // For its successors.
-  virtual void leave_room(std::uint64_t /*bytes*/) {}  // On the disk of its spool.
+  virtual std::string note() const { return {}; }  // For its successors.
   virtual Time last_spoke_at() const = 0;
   virtual std::string last_message() const = 0;  // On standard error.
 
@@ -78,9 +74,6 @@ class Host {
   virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                                   const std::shared_ptr<SharedMemory>& control) = 0;
   virtual std::unique_ptr<SourceProcess> start_source(const SourceJob& job) = 0;
-  // Sources write these themselves. The first gives the names of those in that folder, and blocks.
-  virtual std::vector<std::string> list_spools(const std::string& /*folder*/) { return {}; }
-  virtual void remove_spool(const std::string& /*path*/) {}
   virtual Streams* streams() { return nullptr; }
   virtual bool can_start_a_process() { return true; }  // As of the last few seconds.
   virtual void start_relay(RelayJob job) = 0;

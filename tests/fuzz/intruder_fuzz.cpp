@@ -1,5 +1,6 @@
 // A peer says anything at all, on every lane of every agent. With the read-only key it can change nothing, and get
 // little out of proportion to what it sends. With the full key it can ruin the observation, but not crash an agent.
+#include "agent/sources/pull.hpp"
 #include "checkpoint/exchange.hpp"
 #include "cluster/request.hpp"
 #include "core/wire.hpp"
@@ -44,7 +45,7 @@ void send_one_of(Connection& connection, Draw& draw) {
 void talk(Connection& connection, Lane lane, Draw& draw) {
   switch (lane) {
     case Lane::control: return send_one_of<Request, Report, PlanOffer>(connection, draw);
-    case Lane::log: return send_one_of<Fetch, Append, Replicate, Detour, Mend>(connection, draw);
+    case Lane::log: return send_one_of<Fetch, Append, Replicate, Detour, Pull>(connection, draw);
     case Lane::checkpoint: return send_one_of<WantSnapshots, Chunk>(connection, draw);
     default: return send_one_of<TrunkHello>(connection, draw);
   }

@@ -231,35 +231,6 @@ TEST_F(Packets, TheWallClockVouchesForALateStartAndForNoLaterJump) {
   EXPECT_EQ(ready(), 1'000'100);
 }
 
-TEST_F(Packets, AStreamIsLossyForAWhileAfterMoreThanOneInAHundredWereLost) {
-  for (Position number = 0; number < 20'000; number += 200) stream(number, number + 199), wait(1ms);
-  EXPECT_FALSE(receiver->backlog().is_lossy());
-  for (Position number = 20'000; number < 30'000; number += 50) stream(number, number + 49), wait(1ms);
-  EXPECT_TRUE(receiver->backlog().is_lossy());
-  stream(30'000, 40'000);
-  EXPECT_FALSE(receiver->backlog().is_lossy());
-}
-
-TEST_F(Packets, GapsAreMendedFromAnotherReceiverByteByByteUnlessItHearsAnotherStream) {
-  stream(0, 10), stream(13, 1000);
-  ASSERT_THAT(flagged(), ElementsAre(10, 11, 12));
-  const auto frames = [](int offset) {
-    return Buffer::build(4 * kBytes, [&](std::span<std::byte> bytes) {
-      for (std::size_t i = 0; i < bytes.size(); ++i) bytes[i] = static_cast<std::byte>(offset + i / kBytes);
-    });
-  };
-  Backlog& backlog = receiver->backlog();
-  backlog.mend(10, frames(50), {});
-  EXPECT_THAT(flagged(), ElementsAre(10, 11, 12));
-  RoundSet lacking;
-  lacking.add({kBytes, kBytes + 8});
-  backlog.forget_before(first = 11);
-  backlog.mend(10, frames(10), lacking);
-  EXPECT_THAT(flagged(), ElementsAre(11));
-  EXPECT_EQ(backlog.lacking({11, 1000}).to_string(), "0 to 7");
-  EXPECT_EQ(backlog.flagged({11, 1000}).to_string(), "11");
-}
-
 TEST_F(Packets, OfTwoStationsThatAreBothSendingAlreadyOnlyTheDeclaredIsTaken) {
   start(10);
   for (Position number = 100; number < 2000; ++number) wait(1ms), send(number, 111, 7), send(number);

@@ -14,6 +14,7 @@ constexpr Duration kPressingPeriod = 12ms;
 constexpr Duration kFindPeriod = 250ms;
 constexpr Duration kOwnPatience = 250ms;
 constexpr Duration kOthersPatience = 1500ms;
+constexpr Duration kLeastHold = 1500ms;  // For a failover.
 constexpr std::size_t kWindowBytes = 16 * kMiB;
 
 void add_flags(Buffers& parts, std::size_t bytes) {
@@ -85,8 +86,17 @@ void Collector::tick() {
                                                                     : kTellPeriod;
     if (!supplier.is_busy() && now - supplier.asked_at() >= period) ask(supplier);
   }
+  follow_hold();
   advance();
   if (writer_) claim();
+}
+
+void Collector::follow_hold() {
+  std::uint32_t hold_ms = 0;
+  for (const auto& [machine, supplier] : suppliers_) {
+    for (const auto& [id, stream] : supplier.streams()) hold_ms = std::max(hold_ms, stream.hold_ms);
+  }
+  if (hold_ms > 0) options_.hold = std::max<Duration>(hold_ms * 1ms, kLeastHold);
 }
 
 void Collector::find_end() {

@@ -18,7 +18,7 @@ namespace tidelock {
 struct CollectorOptions {
   Sender sender;
   double rate = 0;         // Rounds that are sampled each second, or 0 if that is not known.
-  Duration hold = 10s;     // For how long a machine or a receiver that is away is awaited.
+  Duration hold = 10s;     // For a machine or a receiver that is away, unless a receiver's command says.
   Duration max_gap = 60s;  // The most that is flagged on the word of some receivers' stamps alone.
   Duration flag_silent{};  // See Silence.
 };
@@ -49,6 +49,7 @@ class Collector {
   void add_supplier(MachineId machine);
   void look_for_old_flags();
   void tick();
+  void follow_hold();
   void find_end();
   void go_on_from(Round round);
   void open();

@@ -91,7 +91,8 @@ void FeedStreams::answer(const Pull& pull, Answer done) {
     const StreamState state = streams_.look(stream);
     pulled.streams.push_back({stream, entry.use == Use::ended ? Reception::closed : state.reception,
                               held_from(state.held, pull.from), state.settled,
-                              static_cast<std::uint32_t>(state.silent_for / 1ms)});
+                              static_cast<std::uint32_t>(state.silent_for / 1ms),
+                              static_cast<std::uint32_t>(std::min<Duration>(state.hold, 24h) / 1ms)});
   }
   if (pull.wanted.empty() || !entries_.contains(pull.stream)) return done(pulled, {});
   auto give = [pulled = std::move(pulled), done = std::move(done)](const std::vector<SampleSpan>& samples) mutable {

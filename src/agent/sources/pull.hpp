@@ -52,7 +52,8 @@ struct StreamNews {
   ByteSet held;  // If there are very many runs, the last stands for all the rest, gaps included.
   Round settled = 0;
   std::uint32_t silent_ms = 0;
-  TL_FIELDS(stream, reception, held, settled, silent_ms)
+  std::uint32_t hold_ms = 0;
+  TL_FIELDS(stream, reception, held, settled, silent_ms, hold_ms)
 };
 
 // The machines that a version of the plan lists for a feed.

@@ -9,7 +9,8 @@ constexpr Duration kConnectionPatience = 2s;
 constexpr std::uint32_t kMostSkewMs = 100;  // Between the arrivals of one packet at two machines.
 }  // namespace
 
-Supplier::Supplier(LogAccess access, MachineId machine, FeedStreams* own, Duration hold, Take take, Task on_answer)
+Supplier::Supplier(LogAccess access, MachineId machine, FeedStreams* own, const Duration& hold, Take take,
+                   Task on_answer)
     : access_(access),
       machine_(machine),
       own_(own),

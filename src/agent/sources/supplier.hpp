@@ -25,7 +25,7 @@ class Supplier {
   using Take = std::function<ByteSet(StreamId, const std::vector<SampleSpan>&)>;
 
   // With `own` it is this machine. `on_answer` never runs inside a call.
-  Supplier(LogAccess access, MachineId machine, FeedStreams* own, Duration hold, Take take, Task on_answer);
+  Supplier(LogAccess access, MachineId machine, FeedStreams* own, const Duration& hold, Take take, Task on_answer);
   Supplier(const Supplier&) = delete;
 
   bool is_own() const { return own_ != nullptr; }
@@ -69,7 +69,7 @@ class Supplier {
   LogAccess access_;
   MachineId machine_;
   FeedStreams* own_;
-  Duration hold_;
+  const Duration& hold_;
   Take take_;
   Task on_answer_;
   ConnectionPtr connection_;

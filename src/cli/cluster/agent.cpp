@@ -90,7 +90,7 @@ int serve(const Options& options) {
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
-  LinuxHost host(loop, key, options.etcd, options.key_file, disk, options.dir);
+  LinuxHost host(loop, key, options.etcd, options.key_file, options.dir);
   if (!options.no_receivers) host.start_receivers_when_missing();
   WorkerProcesses workers(loop, arguments);
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.

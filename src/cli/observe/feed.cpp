@@ -206,8 +206,6 @@ class InputPump {
 
 int feed(const Options& options) {
   const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
-  // It numbers its frames from --from, and would not know which of them the log has by the time that it took over.
-  if (is_source) tidelock::tell_agent(standby_word(Warmth::unable));
   ClientSession session(options.cluster.resolve());
   const LogId log = session.await_feed(options.node);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 
 #include <csignal>
 #include <fstream>
@@ -41,13 +40,11 @@ void kill_all_with(const std::string& setting) {
 
 }  // namespace
 
-ChildSource::ChildSource(EventLoop& loop, SourceEnvironment environment, DyingProcesses& dying)
+ChildSource::ChildSource(EventLoop& loop, const SourceEnvironment& environment, DyingProcesses& dying)
     : loop_(loop),
       dying_(dying),
       name_(environment.job.feeds.at(0)),
       ticker_(loop, kErrorsPeriod, [this] { read_news(), read_errors(); }) {
-  room_ = Fd(or_fail(memfd_create("room", MFD_CLOEXEC), "make a file in memory"));
-  environment.room_file = fmt::format("/proc/{}/fd/{}", getpid(), room_.get());
   Pipe output = make_pipe();
   Pipe errors = make_pipe();
   Pipe news = make_pipe();
@@ -81,8 +78,6 @@ void ChildSource::want(std::size_t bytes) {
   if (bytes > 0 && output_ && !watch_)
     watch_ = loop_.watch(output_.get(), EPOLLIN, [this](std::uint32_t) { read_output(); });
 }
-
-void ChildSource::leave_room(std::uint64_t bytes) { std::ignore = pwrite(room_.get(), &bytes, sizeof bytes, 0); }
 
 void ChildSource::read_output() {
   const std::size_t size = std::min(wanted_, bytes_waiting(output_));
@@ -119,13 +114,7 @@ void ChildSource::read_errors() {
 }
 
 void ChildSource::take_line(std::string line) {
-  if (const auto* word = std::ranges::find(kStandbyWords, line); word != kStandbyWords.end()) {
-    warmth_ = static_cast<Warmth>(word - kStandbyWords.begin());
-  } else if (line.starts_with(kStandbyHolds)) {
-    held_ = {};
-    std::istringstream(line.substr(kStandbyHolds.size())) >> held_.first >> held_.end;
-    held_at_ = loop_.now();
-  } else if (line.starts_with(kSourceIsAt)) {
+  if (line.starts_with(kSourceIsAt)) {
     std::istringstream(line.substr(kSourceIsAt.size())) >> at_;
     moved_at_ = loop_.now();
   } else if (line.starts_with(kSourceNotes)) {
@@ -136,8 +125,6 @@ void ChildSource::take_line(std::string line) {
     spdlog::info("the source of feed {} says: {}", name_, last_line_);
   }
 }
-
-Rounds ChildSource::held() const { return loop_.now() - held_at_ < kWordLifetime ? held_ : Rounds{}; }
 
 std::optional<std::int64_t> ChildSource::is_at() const {
   return loop_.now() - moved_at_ < kWordLifetime ? std::optional(at_) : std::nullopt;

@@ -14,18 +14,15 @@ using DyingProcesses = std::list<std::unique_ptr<Process>>;
 
 class ChildSource final : public SourceProcess {
  public:
-  ChildSource(EventLoop& loop, SourceEnvironment environment, DyingProcesses& dying);
+  ChildSource(EventLoop& loop, const SourceEnvironment& environment, DyingProcesses& dying);
   ~ChildSource() override;
 
   int pid() const override { return has_keeper_ ? told_.pid : process_->pid(); }
   void want(std::size_t bytes) override;
   bool frozen() const override { return told_.is_frozen != 0 || process_->frozen(); }
   std::optional<std::string> ending() const override;
-  Warmth warmth() const override { return warmth_; }
-  Rounds held() const override;
   std::optional<std::int64_t> is_at() const override;
   std::string note() const override { return note_; }
-  void leave_room(std::uint64_t bytes) override;
   Time last_spoke_at() const override { return spoke_at_; }
   std::string last_message() const override { return last_line_; }
 
@@ -41,14 +38,10 @@ class ChildSource final : public SourceProcess {
   Fd output_;
   Fd errors_;
   Fd news_;
-  Fd room_;
   bool has_keeper_ = false;
   KeeperNews told_;
   std::size_t wanted_ = 0;
   bool has_printed_ = false;
-  Warmth warmth_ = Warmth::unsaid;
-  Rounds held_;
-  Time held_at_ = -kNever;
   std::int64_t at_ = 0;
   Time moved_at_ = -kNever;
   std::string note_;

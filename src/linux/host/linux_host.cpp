@@ -46,12 +46,11 @@ void release_later(MappedRegion* region) {
 
 }  // namespace
 
-LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file, Disk& disk,
+LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file,
                      const std::filesystem::path& folder)
     : loop_(loop),
       etcd_(std::move(etcd)),
       key_file_(std::move(key_file)),
-      disk_(disk),
       folder_(std::filesystem::absolute(folder)),
       streams_(loop, folder_),
       agent_bell_(make_bell()),
@@ -101,9 +100,7 @@ std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
 }
 
 std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
-  SourceEnvironment environment{etcd_, key_file_, job};
-  environment.job.spool = folder_ / job.spool;
-  return std::make_unique<ChildSource>(loop_, std::move(environment), dying_sources_);
+  return std::make_unique<ChildSource>(loop_, SourceEnvironment{etcd_, key_file_, job}, dying_sources_);
 }
 
 // It stays in the agent's process group, so whatever stops the whole of that stops it too.

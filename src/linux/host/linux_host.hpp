@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <thread>
 
-#include "core/disk.hpp"
 #include "link/relay.hpp"
 #include "linux/host/child_node.hpp"
 #include "linux/host/child_source.hpp"
@@ -17,8 +16,8 @@ namespace tidelock {
 
 class LinuxHost final : public Host {
  public:
-  // `etcd` and `key_file` tell a source how to reach the cluster. `folder` is the disk's.
-  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file, Disk& disk,
+  // `etcd` and `key_file` tell a source how to reach the cluster. `folder` is the machine's.
+  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file,
             const std::filesystem::path& folder);
   ~LinuxHost() override;
 
@@ -29,8 +28,6 @@ class LinuxHost final : public Host {
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
-  std::vector<std::string> list_spools(const std::string& folder) override { return disk_.list_folders(folder); }
-  void remove_spool(const std::string& path) override { disk_.remove_folder(path); }
   Streams* streams() override { return &streams_; }
   bool can_start_a_process() override;
   void start_relay(RelayJob job) override;
@@ -43,7 +40,6 @@ class LinuxHost final : public Host {
   EventLoop& loop_;
   EtcdAccess etcd_;
   std::string key_file_;
-  Disk& disk_;
   std::filesystem::path folder_;
   FolderStreams streams_;
   std::unique_ptr<Process> starter_;  // Of that service, which outlives it.

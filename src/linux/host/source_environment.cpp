@@ -10,8 +10,8 @@
 namespace tidelock {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdAccess, urls, ca_file, cert_file, cert_key_file, login_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceJob, run, feeds, machine, token, address, incarnation, spool)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEnvironment, etcd, key_file, job, room_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceJob, run, feeds, machine, token, address, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEnvironment, etcd, key_file, job)
 
 namespace {
 
@@ -54,13 +54,6 @@ std::string setting_to_tell(const Fd& pipe) {
   struct stat info {};
   or_fail(fstat(pipe.get(), &info), "look at a pipe");
   return fmt::format("{}=/proc/{}/fd/{} {}", kPipeVariable, getpid(), pipe.get(), info.st_ino);
-}
-
-std::uint64_t SourceEnvironment::room_to_leave() const {
-  const Fd file(or_fail(open(room_file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "ask the agent for room"));
-  std::uint64_t bytes = 0;
-  or_fail(pread(file.get(), &bytes, sizeof bytes, 0), "ask the agent for room");
-  return bytes;
 }
 
 std::string SourceEnvironment::setting() const {

@@ -37,6 +37,7 @@ struct SampleRing::Header {
   std::atomic<Time> pulse_at, heard_at;
   std::atomic<int> pid;
   std::atomic<bool> is_hearing;
+  std::atomic<Duration> hold;
 };
 
 struct SampleRing::Entry {
@@ -80,6 +81,8 @@ int SampleRing::writer() const {
 }
 
 // In the opposite order to that in which they are written, so that `at` vouches for the rest.
+Duration SampleRing::hold() const { return header_->hold; }
+
 SampleRing::Pulse SampleRing::pulse() const {
   return {header_->pulse_at, header_->heard_at, header_->settled, header_->is_hearing};
 }
@@ -178,6 +181,7 @@ SampleRingWriter::SampleRingWriter(const std::filesystem::path& path, double byt
   if (!ring_ || !ring_->try_lock()) throw Failure("another receiver is writing this stream");
   SampleRing::Header& header = *ring_->header_;
   header.pulse_at = Time{};
+  header.hold = hold;
   header.pid = getpid();
   reclaimed_end_ = header.first;
   std::set<std::uint64_t> used;

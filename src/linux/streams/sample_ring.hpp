@@ -37,6 +37,7 @@ class SampleRing {
   ~SampleRing();
 
   Pulse pulse() const;
+  Duration hold() const;                   // Its last writer's.
   int writer() const;                      // Its process, or 0 if it has none.
   std::vector<Stretch> stretches() const;  // Oldest first. The last may still grow.
   std::uint64_t first() const;             // The number of the oldest.

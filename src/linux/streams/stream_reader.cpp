@@ -60,6 +60,7 @@ StreamState StreamReader::look(bool is_open, const ByteSet& needed) {
   state.held.add(seen_.within(needed));
   state.held.add(shelved);
   state.is_from_disk = !shelved.within(needed).empty();
+  state.hold = ring_ ? ring_->hold() : 0s;
   state.dropped_bytes = ring_ ? ring_->dropped_bytes() : 0;
   if (state.trouble.empty()) state.trouble = trouble_;
 
