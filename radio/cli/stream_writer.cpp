@@ -45,10 +45,9 @@ void StreamWriter::write() {
 }
 
 bool StreamWriter::is_hearing(Time now) const {
-  const bool awaits_judgement =
-      receiver_.quarantine().holds_any_that_came_by(kNever) && receiver_.selector().format().misfit(false).empty();
   return now - receiver_.sequencer().heard_at() < std::max(kLeastSilence, 2 * packet_time_) ||
-         receiver_.backlog().bytes() > 0 || receiver_.sequencer().holds_back() || awaits_judgement;
+         receiver_.backlog().bytes() > 0 || receiver_.sequencer().holds_back() ||
+         receiver_.quarantine().awaits_judgement();
 }
 
 }  // namespace tidelock::cli

@@ -105,7 +105,7 @@ std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
 
 // It stays in the agent's process group, so whatever stops the whole of that stops it too.
 void LinuxHost::start_receivers_when_missing() {
-  constexpr Duration kStartTime = 500ms;
+  static constexpr Duration kStartTime = 500ms;
   streams_.on_tick = [this] {
     if (loop_.now() < start_receivers_at_ || (starter_ && starter_->running())) return;
     if (Folder::is_locked(folder_ / kStreamsFolder) || !exists(folder_)) return;

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 // One renaming makes it a stream, so a crash leaves either that or a spool.
 void make_stream(const fs::path& pieces, Bookmark bookmark, bool is_wanted, const fs::path& machine_folder) {
-  Shelf shelf(pieces);
+  StreamShelf shelf(pieces);
   shelf.list();
   is_wanted ? void(bookmark.wanted = {shelf.bytes().next(0), shelf.bytes().end()})
             : void(bookmark.kept = shelf.bytes());

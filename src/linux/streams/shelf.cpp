@@ -71,17 +71,17 @@ ByteSet bytes_of(const std::vector<SampleSpan>& spans) {
   return bytes;
 }
 
-ByteSet Shelf::bytes() const {
+ByteSet StreamShelf::bytes() const {
   const std::lock_guard lock(mutex_);
   return bytes_;
 }
 
-std::string Shelf::damage() const {
+std::string StreamShelf::damage() const {
   const std::lock_guard lock(mutex_);
   return damage_;
 }
 
-Shelf::Pieces Shelf::pieces_if(const std::function<bool(const ByteSet&)>& test) const {
+StreamShelf::Pieces StreamShelf::pieces_if(const std::function<bool(const ByteSet&)>& test) const {
   const std::lock_guard lock(mutex_);
   Pieces found;
   for (const auto& piece : pieces_) {
@@ -90,7 +90,7 @@ Shelf::Pieces Shelf::pieces_if(const std::function<bool(const ByteSet&)>& test) 
   return found;
 }
 
-void Shelf::change(const Pieces& added, const Pieces& removed) {
+void StreamShelf::change(const Pieces& added, const Pieces& removed) {
   const std::lock_guard lock(mutex_);
   for (const auto& [name, bytes] : removed) pieces_.erase(name);
   pieces_.insert(added.begin(), added.end());
@@ -102,7 +102,7 @@ void Shelf::change(const Pieces& added, const Pieces& removed) {
   for (const ByteSpan run : runs) bytes_.add(run);
 }
 
-void Shelf::list() {
+void StreamShelf::list() {
   const std::lock_guard lock(reading_);
   Pieces gone = pieces_if([](const ByteSet&) { return true; });
   Pieces found;
@@ -116,7 +116,7 @@ void Shelf::list() {
   change(found, gone);
 }
 
-const std::vector<SampleSpan>& Shelf::load(const std::string& name) {
+const std::vector<SampleSpan>& StreamShelf::load(const std::string& name) {
   for (const auto& [each, spans] : read_pieces_) {
     if (each == name) return spans;
   }
@@ -125,7 +125,7 @@ const std::vector<SampleSpan>& Shelf::load(const std::string& name) {
   return read_pieces_.emplace_back(name, samples_in(file)).second;
 }
 
-std::vector<SampleSpan> Shelf::read(const ByteSet& wanted) {
+std::vector<SampleSpan> StreamShelf::read(const ByteSet& wanted) {
   const std::lock_guard lock(reading_);
   std::vector<SampleSpan> found;
   ByteSet lacking = wanted;
@@ -147,11 +147,11 @@ std::vector<SampleSpan> Shelf::read(const ByteSet& wanted) {
   return found;
 }
 
-void Shelf::forget_read_pieces() {
+void StreamShelf::forget_read_pieces() {
   if (const std::unique_lock lock(reading_, std::try_to_lock); lock) read_pieces_.clear();
 }
 
-void Shelf::write(const std::vector<SampleSpan>& spans, std::uint64_t leaving_bytes) {
+void StreamShelf::write(const std::vector<SampleSpan>& spans, std::uint64_t leaving_bytes) {
   const ByteSet bytes = bytes_of(spans);
   Buffers parts{{}, {}, encode(bytes)};
   parts[1] = Buffer(fmt::format("{:08x}", parts[2].size()));
@@ -171,7 +171,7 @@ void Shelf::write(const std::vector<SampleSpan>& spans, std::uint64_t leaving_by
   change({{name, bytes}}, {});
 }
 
-void Shelf::remove_all_but(const ByteSet& needed) {
+void StreamShelf::remove_all_but(const ByteSet& needed) {
   const Pieces spent = pieces_if([&](const ByteSet& bytes) { return needed.within(bytes).empty(); });
   change({}, spent);
   for (const auto& [name, bytes] : spent) unlink((folder_ / name).c_str());

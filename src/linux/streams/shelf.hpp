@@ -17,9 +17,9 @@ inline constexpr std::size_t kMostPieceBytes = 8 * kMiB;
 
 ByteSet bytes_of(const std::vector<SampleSpan>& spans);
 
-class Shelf {
+class StreamShelf {
  public:
-  explicit Shelf(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  explicit StreamShelf(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   ByteSet bytes() const;
   std::string damage() const;

@@ -29,7 +29,7 @@ class Shelver {
   Loop& loop_;
   std::filesystem::path memory_;
   std::unique_ptr<SampleRing> ring_;
-  Shelf shelf_;
+  StreamShelf shelf_;
   ByteSet needed_;
   ByteSet due_;
   ByteSet writing_;

@@ -29,7 +29,7 @@ std::vector<SampleSpan> joined(std::vector<SampleSpan> spans) {
 
 StreamReader::StreamReader(Loop& loop, WorkerPool& workers, std::filesystem::path memory,
                            const std::filesystem::path& disk)
-    : loop_(loop), workers_(workers), memory_(std::move(memory)), shelf_(std::make_shared<Shelf>(disk)) {
+    : loop_(loop), workers_(workers), memory_(std::move(memory)), shelf_(std::make_shared<StreamShelf>(disk)) {
   shelf_->list();
   listed_misses_ = misses_;
 }

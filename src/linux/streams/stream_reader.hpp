@@ -29,7 +29,7 @@ class StreamReader {
   WorkerPool& workers_;
   std::filesystem::path memory_;
   std::unique_ptr<SampleRing> ring_;
-  std::shared_ptr<Shelf> shelf_;
+  std::shared_ptr<StreamShelf> shelf_;
   ByteSet seen_;                // In the ring, since the last listing that has ended began,
   ByteSet seen_lately_;         // and since the last one began.
   std::uint64_t seen_end_ = 0;  // The stretches below this number have been seen whole.

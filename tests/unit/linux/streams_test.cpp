@@ -61,7 +61,7 @@ struct Stream : testing::Test {
     ASSERT_TRUE(run_until(loop, [&, end = loop.now() + time] { return loop.now() > end; }));
   }
   ByteSet on_disk() const {
-    Shelf shelf(folder.path / kStreamsFolder / fmt::format("{:016x}", id));
+    StreamShelf shelf(folder.path / kStreamsFolder / fmt::format("{:016x}", id));
     shelf.list();
     return shelf.bytes();
   }
