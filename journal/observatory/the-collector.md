@@ -46,9 +46,19 @@ The array's round is the median of the antennas that are not being flagged. Flag
 if most of the array stops, so does the median. A new head reads its log's last round to learn that the antenna was being flagged, in place of the attendant's note in the plan.
 
 A stream in bursts looks dead between them, and its first pause cannot be learnt from earlier ones. But the first burst's size gives it away. So the measure is the spread of arrival time less sampling time.
+A real stream also begins with a burst, of what waited for its rate to be proven. That made a death in the first 20 s cost 2.0 s, so the first second's measure is dropped once the stream has gone on.
 An antenna that this head has never heard may only be late, and gets 10 s. Our first rule for that was a lead of 10 s in rounds, which an array that begins at a later round has at once.
 
 A stream that stalls for the first time, for over 0.6 s, and then delivers what it had kept, is flagged. Its samples stay on the disk. That is what a limit of one second costs.
+
+## What the simulator found
+
+Each of these was in the first version, and none would have shown in a healthy run.
+
+- **A stale answer.** A machine tells what it holds from the collector's next byte on. When the feed closed, the collector went back to its commit mark, took the earlier bytes for denied, and flagged them. Nine of the first 500 seeds.
+- **The only machine that heard was cut off, and was unlisted at once.** The head's receiver still said "hearing" for 0.2 s, which passed for cover. The list now waits until the log has what was heard 0.6 s after the machine went down.
+- **Its own claim** held each silence up for 2.5 s instead of 0.6.
+- **After a power cut of all,** the collector was made while the old tail was being sealed, and looked for the old flags at the wrong round. Two dead antennas of three then stalled the graph for good.
 
 ## Other writers
 

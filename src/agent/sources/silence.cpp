@@ -6,13 +6,17 @@ namespace tidelock {
 namespace {
 constexpr Duration kTimeToFlag = 400ms;  // From the decision until a reader has the output.
 constexpr Duration kLongestTrail = 2s;
+constexpr Duration kFirstPeriod = 1s;
 constexpr double kPauseMargin = 1.5;
 }  // namespace
 
 void Silence::note_heard(Round first, Round end, Time now) {
   if (limit_ == 0s || rate_ <= 0) return;
-  if (now - period_began_at_ > longest_) {
-    lags_ = {Lags{}, lags_[0]};
+  // A stream often begins with what had gathered. If it comes in bursts, the next says so again.
+  if (!first_heard_at_) period_began_at_ = first_heard_at_.emplace(now);
+  const bool is_first_period = period_began_at_ == first_heard_at_;
+  if (now - period_began_at_ > (is_first_period ? kFirstPeriod : longest_)) {
+    lags_ = {Lags{}, is_first_period ? Lags{} : lags_[0]};
     period_began_at_ = now;
   }
   lags_[0].most = std::max(lags_[0].most, to_seconds(now) - static_cast<double>(first) / rate_);

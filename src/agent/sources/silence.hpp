@@ -7,6 +7,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "core/types.hpp"
 
@@ -42,7 +43,8 @@ class Silence {
   Duration longest_;
   double rate_;
   std::array<Lags, 2> lags_;  // In this period, and the one before.
-  Time period_began_at_ = -kNever;
+  std::optional<Time> first_heard_at_;
+  Time period_began_at_{};
   Duration lateness_{};                       // Behind the array, when it was last heard.
   std::deque<std::pair<Time, Round>> array_;  // Oldest first.
   bool is_array_done_ = false;
