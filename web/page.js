@@ -36,7 +36,7 @@ function showHolds(status) {
   const by = status.held_back_by, holdback = by && `${status.overloaded ? "Overloaded: " : ""}${by.kind} ${by.name} ${by.reason}`;
   const logging = status.room_ends_in_s != null &&
     `its feeds are logged until it is stopped; the room for them ends in ${Math.floor(status.room_ends_in_s / 60)} minutes`;
-  const texts = [...new Set([holdback, status.failure, logging, ...status.problems])].filter(Boolean);
+  const texts = [...new Set([holdback, status.failure, logging, ...status.problems, ...status.notes])].filter(Boolean);
   const lines = texts.map(text => make("li", text, text === holdback ? "warn" : "failure"));
   const hidden = lines.splice(MOST_LINES).length;
   if (hidden) lines.push(make("li", `and ${hidden} more`, "note"));

@@ -165,7 +165,7 @@ std::string describe_flags(const Status& status) {
 }
 
 // Samples that reached a machine, and are not in the log.
-std::string describe_leftovers(const Status& status) {
+std::vector<std::string> describe_leftovers(const Status& status) {
   std::vector<std::string> kept;
   std::vector<std::string> dropped;
   for (const LogStatus& log : status.logs) {
@@ -176,8 +176,10 @@ std::string describe_leftovers(const Status& status) {
       if (report.dropped_bytes > 0) dropped.push_back(fmt::format("{} bytes {}", report.dropped_bytes, whose));
     }
   }
-  return (kept.empty() ? "" : fmt::format("samples kept, which the log did not take: {}\n", first_few(kept))) +
-         (dropped.empty() ? "" : fmt::format("samples dropped, for want of room: {}\n", first_few(dropped)));
+  std::vector<std::string> lines;
+  if (!kept.empty()) lines.push_back("samples kept, which the log did not take: " + first_few(kept));
+  if (!dropped.empty()) lines.push_back("samples dropped, for want of room: " + first_few(dropped));
+  return lines;
 }
 
 // A line for each thing that some clock is doing.
@@ -311,6 +313,7 @@ std::string to_json(const Status& status) {
             {"room_ends_in_s", status.room_s ? Json(*status.room_s) : Json()},
             {"bridge_s", status.bridge_s},
             {"problems", status.problems},
+            {"notes", describe_leftovers(status)},
             {"coordinator", status.coordinator},
             {"rewinds", std::max(status.generation, 1U) - 1},
             {"checkpoint", status.checkpoint},
@@ -416,7 +419,8 @@ std::string to_text(const Status& status) {
         fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
                     log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
   }
-  text += describe_flags(status) + describe_leftovers(status);
+  text += describe_flags(status);
+  for (const std::string& line : describe_leftovers(status)) text += line + '\n';
   for (const MachineStatus& each : status.machines) {
     if (each.standing != Standing::drained) continue;
     text += fmt::format("machine {} is {}{}\n", each.machine.name,

@@ -36,7 +36,7 @@ with Lab() as c:
     first = digitiser.sent
     power_off(c, away)
     send_for(7)
-    need(list((c.root / head).glob("runs/*/spools/*/*")), "no spool")
+    need(list((c.root / head).glob("streams/*/*-*-*")), "no spool")
     last = digitiser.sent - 2 * PER_SECOND
     c.kill(head)
     for name in away:

@@ -38,7 +38,7 @@ with Lab() as c:
     send_for(2)
     first = digitiser.sent
     send_for(25)
-    files = list((c.root / chosen[0]).glob("runs/*/spools/*/*"))
+    files = list((c.root / chosen[0]).glob("streams/*/*-*-*"))
     last = digitiser.sent - 2 * PER_SECOND
     for name in away:
         c.start(name)
