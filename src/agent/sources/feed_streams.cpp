@@ -75,6 +75,7 @@ void FeedStreams::close(StreamId stream, Entry& entry) {
   if (entry.use != Use::open) return;
   entry.use = Use::closing;
   entry.closed_at = access_.loop.now();
+  entry.had_waited = streams_.look(stream).is_from_disk;
   streams_.close(stream, access_.directory.run, feed_);
 }
 
@@ -121,7 +122,8 @@ void FeedStreams::look() {
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, state.held.end());
     }
     const bool has_stopped = entry.use == Use::ended && !access_.directory.under_way() && layout().tail.is_final();
-    if (has_stopped && entry.mark.wanted.end <= logged_end() + first_byte_of(last_moment_, layout().frame_bytes))
+    if (has_stopped && !entry.had_waited &&
+        entry.mark.wanted.end <= logged_end() + first_byte_of(last_moment_, layout().frame_bytes))
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, logged_end());
     if (!access_.directory.unproven) pass(stream, entry, state);
     if (entry.use != Use::ended) best = std::max(best, state.reception);

@@ -42,7 +42,8 @@ class FeedStreams {
     Bookmark mark;
     Use use = Use::open;
     Time closed_at{};
-    bool has_begun = false;  // Its bookmark has passed a sample.
+    bool had_waited = false;  // When it was closed, some samples had gone to the disk. So they are no last moment.
+    bool has_begun = false;   // Its bookmark has passed a sample.
   };
   // Of the true samples that the log has lately taken, how many the present stream lacked.
   struct Losses {

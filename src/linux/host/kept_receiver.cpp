@@ -81,7 +81,7 @@ void KeptReceiver::read_errors() {
         unfinished_line_ += std::isprint(letter) != 0 ? static_cast<char>(letter) : '?';
     } else if (!unfinished_line_.empty()) {
       last_line_ = std::exchange(unfinished_line_, {});
-      if (!trouble_.ends_with(last_line_))
+      if (rest_ == 0s || !trouble_.ends_with(last_line_))
         spdlog::info("the receiver of stream {} says: {}", memory_.filename().string(), last_line_);
     }
   }
