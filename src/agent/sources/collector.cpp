@@ -14,7 +14,7 @@ constexpr Duration kPressingPeriod = 12ms;
 constexpr Duration kFindPeriod = 250ms;
 constexpr Duration kOwnPatience = 250ms;
 constexpr Duration kOthersPatience = 1500ms;
-constexpr Duration kLeastHold = 1500ms;  // For a failover.
+constexpr Duration kLeastHold = 10s;  // For a machine that restarts. Its disk may have far more than --hold.
 constexpr std::size_t kWindowBytes = 16 * kMiB;
 
 void add_flags(Buffers& parts, std::size_t bytes) {

@@ -155,6 +155,9 @@ class Listeners::Step {
     const Reception reception = on(id).reception;
     const Time since = now_ - (reception == Reception::silent && !anybody_hears() ? kTurn : kPatience);
     if (reception == Reception::absent && !on(id).trouble.empty()) return tried_at(id) > since;  // It may keep dying.
+    const bool has_yet_to_listen =
+        reception == Reception::absent && now_ - unchanged(on(id)) < tried_at(id) + kPatience;
+    if (has_yet_to_listen) return tried_at(id) > now_ - 2 * kTurn;  // Its command may first have to set something up.
     return reception == Reception::closed || now_ - unchanged(on(id)) > since;
   }
   bool share_rack(MachineId one, MachineId other) const {
