@@ -4,7 +4,7 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kLookPeriod = 50ms;
-constexpr Duration kLongestClosing = 1s;
+constexpr Duration kLongestClosing = 3s;  // A receiver may go on to the end of a second, to prove its rate.
 constexpr Duration kLossPeriod = 2s;
 constexpr std::uint64_t kBytesForEachLost = 100;
 

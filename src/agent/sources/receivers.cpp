@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kUsualClosure = 1s;  // A failover is over by then.
-constexpr Duration kLastMoment = 2s;    // From a stop until the receivers have been closed, with time to spare.
+constexpr Duration kLastMoment = 4s;    // From a stop until the receivers have been closed, with time to spare.
 
 bool takes_input(const Plan& plan, LogId feed) {
   return is_logging(plan.state) && !plan.unproven && plan.logs[feed].tail.state == TailState::open;

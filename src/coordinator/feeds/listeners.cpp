@@ -191,8 +191,9 @@ class Listeners::Step {
   // While the antenna is silent nobody can tell where its packets will come, so only a drain or a trial ends then.
   bool is_spare(MachineId id, std::span<const MachineId> best) const {
     if (is_starting(id)) return false;
-    if (std::ranges::all_of(best, [&](MachineId other) { return hears(other); })) return true;
-    if (on(id).reception == Reception::hearing) return false;
+    // What a new receiver hears may be held back for a second, and then refused.
+    if (std::ranges::all_of(best, [&](MachineId other) { return hears(other, kPatience / 2); })) return true;
+    if (hears(id) || on(id).reception == Reception::hearing) return false;
     return id == memory_.on_trial || anybody_hears() || reports_.is_leaving(id);
   }
 
