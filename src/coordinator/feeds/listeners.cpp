@@ -59,10 +59,12 @@ class Listeners::Step {
     std::erase_if(memory_.hears_since, [&](const auto& entry) {
       const MachineId id = entry.first;
       return plan_.listing(feed_, id) != Listing::listening || on(id).reception < Reception::silent ||
-             (has_long_been(id, Reception::silent) && (is_sent || unchanged(on(id)) >= kPatience));
+             on(id).pid == 0 || (has_long_been(id, Reception::silent) && (is_sent || unchanged(on(id)) >= kPatience));
     });
     for (const auto& [id, listing] : list_) {
-      if (listing == Listing::listening && on(id).reception == Reception::hearing)
+      // It may have been closed a moment ago. A receiver that is on its way out gives no pid.
+      if (listing == Listing::listening && on(id).reception == Reception::hearing && on(id).pid != 0 &&
+          reports_.current(id) != nullptr)
         memory_.hears_since.try_emplace(id, now_ - unchanged(on(id)));
     }
   }
@@ -201,7 +203,7 @@ class Listeners::Step {
   bool restart_in_turn(std::span<const MachineId> ranked) {
     if (const MachineId id = memory_.restarting; id != kNoMachine) {
       const bool is_closing = plan_.listing(feed_, id) == Listing::closing && on(id).reception != Reception::closed;
-      if (is_closing && tried_at(id) > now_ - kPatience) return true;
+      if (is_closing) return true;
       if (is_fit(id)) open(id);
       memory_.restarting = kNoMachine;
       return true;
@@ -215,7 +217,6 @@ class Listeners::Step {
     if (std::ranges::none_of(ranked, has_started) && reports_.workers() > wanted_) return false;
     close(*stuck);
     memory_.restarting = *stuck;
-    memory_.tried_at[*stuck] = now_;
     return true;
   }
 
