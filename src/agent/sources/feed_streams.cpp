@@ -116,8 +116,14 @@ void FeedStreams::look() {
     const bool is_relieved = has_heard && (state.reception != Reception::hearing || state.settled >= heard_from);
     if (stream != present_ && is_relieved) close(stream, entry);
     const Bookmark before = entry.mark;
+    // A stream that another feed wants goes on. Any other is awaited, since its last samples may be nowhere else.
+    const auto goes_on = [&, id = stream] {
+      return std::ranges::any_of(streams_.bookmarks(id), [&](const Bookmark& other) {
+        return (other.run != before.run || other.feed != feed_) && other.wanted.end > reach_of(state);
+      });
+    };
     if (entry.use == Use::closing &&
-        (state.reception == Reception::closed || now > entry.closed_at + kLongestClosing)) {
+        (state.reception == Reception::closed || (now > entry.closed_at + kLongestClosing && goes_on()))) {
       entry.use = Use::ended;
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, state.held.end());
     }

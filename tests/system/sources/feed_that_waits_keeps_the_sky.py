@@ -95,4 +95,4 @@ with Lab() as c:
     lost = [number for number in flagged_rounds(c, first) if number not in unheard]
     assert not lost, f"{len(lost)} rounds are lost, from {lost[0]} to {lost[-1]}; the wait was from {first} to {end}"
     running = [name for name in c.machines if name in c.procs]
-    assert until(lambda: not any(any((c.root / name).glob("streams/*/*-*-*")) for name in running), 30), "a spool is left"
+    assert until(lambda: not any(any((c.root / name).glob("streams/*/*-*-*")) for name in running)), "a spool is left"
