@@ -53,13 +53,13 @@ void Aftermath::act_as_operator() {
   const bool is_one_rack_left =
       racks_of(cluster_.map()).can_lose_one() && std::ranges::count_if(scenario_.racks, is_left) < 2;
   if (is_one_rack_left || (in_service >= Code::kLeastCoded && in_service - gone_for_good.size() < 3 &&
-                           std::ranges::any_of(plan().logs, &LogLayout::is_feed))) {
+                           std::ranges::any_of(plan().logs, &LogLayout::is_irreplaceable))) {
     ++tally_["machines forgotten, so that two may take input"];
     cluster_.ask({.verb = Verb::set_standing, .machine = gone_for_good[0], .standing = Standing::forgotten}, 10s);
     return;
   }
   for (LogId log = 0; log < plan().logs.size(); ++log) {
-    if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && plan().under_way()) continue;
+    if (!plan().logs[log].is_irreplaceable() && scenario_.options.retain == kForever && plan().under_way()) continue;
     const Tail tail = plan().logs[log].tail;
     const auto& [members, code] = tail.ensemble;
     const auto gone = [&](const Member& then) { return is_gone(then.machine); };

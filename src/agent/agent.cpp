@@ -9,7 +9,6 @@ namespace tidelock {
 namespace {
 constexpr Duration kOfferPause = 1s;  // Before a plan that is still wanted is read and sent again.
 constexpr Duration kStalledCommit = 1s;
-constexpr Duration kShutdownPollPeriod = 1ms;
 constexpr std::uint64_t kTurnsPerScrubUnderStrain = 10;
 }  // namespace
 
@@ -84,12 +83,6 @@ void Agent::join(DiskId disk) {
     return graphs_.stuck() || plans_->is_stranger_to(map()) ? std::nullopt : std::optional(make_report());
   };
   session_->on_directive = [this](const Directive& directive) { obey(directive); };
-}
-
-void Agent::shut_down(const Task& done) {
-  for (auto& [run, share] : shares_) share.shut_down();
-  if (std::ranges::none_of(shares_, [](const auto& share) { return share.second.is_writing_records(); })) return done();
-  context_.loop.after(kShutdownPollPeriod, life_.guard([this, done] { shut_down(done); }));
 }
 
 // A coordinator first gives way, so that the cluster's decisions do not hang on two machines.

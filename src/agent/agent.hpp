@@ -40,9 +40,6 @@ class Agent {
     return (session_ && session_->coordinator_lacks_store()) || (coordinator_ && coordinator_->cannot_write());
   }
 
-  // Stops its nodes, and calls `done` once nothing that is worth keeping is only in memory.
-  void shut_down(const Task& done);
-
  private:
   void join(DiskId disk);
   void on_new_map(bool afresh);

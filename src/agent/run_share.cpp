@@ -21,13 +21,10 @@ RunShare::Computed::Computed(RunShare& share)
       stretches(share.context_.loop, share.context_.disk, share.plan_.run, [&share] { share.run_nodes(); }),
       server(share.context_.loop, share.plan_.run, share.plan_.stride, checkpoints, stretches),
       replicator(share.context_.loop, share.context_.network, share.plan_, share.access_.self, checkpoints, stretches,
-                 share.room_, [&share] { share.run_nodes(); }),
-      fingerprints(share.plan_, stretches) {}
+                 share.room_, [&share] { share.run_nodes(); }) {}
 
 void RunShare::adopt(ConnectionPtr connection, const Message& first) {
-  if (!computed_) return;
-  if (first.type == KeepFingerprints::kType) return computed_->fingerprints.adopt(std::move(connection), first);
-  computed_->server.adopt(std::move(connection), first);
+  if (computed_) computed_->server.adopt(std::move(connection), first);
 }
 
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
@@ -50,7 +47,6 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   plan_ = plan;
   graph_ = std::move(graph);
   logs_.follow_directory();
-  computed_->fingerprints.follow_plan();
   if (graph_) sources_.follow(*graph_);
   receivers_.follow(graph_);
   if (graph_) room_.follow(plan_, *graph_, access_.self, context_.disk.free_bytes());
@@ -76,7 +72,7 @@ void RunShare::note_saved(const Plan& version, bool durable) {
 }
 
 void RunShare::run_nodes() {
-  if (is_shut_down_ || !graph_ || !computed_ || !counters_.loaded()) return;
+  if (!graph_ || !computed_ || !counters_.loaded()) return;
   if (!computed_->checkpoints.loaded() || !computed_->stretches.loaded()) return;
   if (!runner_) {
     runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, computed_->checkpoints,
@@ -112,20 +108,12 @@ void RunShare::pump() {
 }
 
 void RunShare::forget_beyond(const std::vector<Round>& rounds) {
-  if (computed_) computed_->fingerprints.forget();
   // A file that is half written cannot be judged, so it is removed, and must not be counted on afterwards.
   if (!has_checkpoint_beyond(rounds) && !computed_->checkpoints.is_writing() && !computed_->stretches.is_writing())
     return;
   if (runner_) spent_ = runner_->started();
   runner_.reset();
   computed_.reset();
-}
-
-void RunShare::shut_down() {
-  if (std::exchange(is_shut_down_, true) || !computed_) return;
-  if (runner_) runner_->write_fingerprints(computed_->fingerprints);
-  computed_->fingerprints.write_all();
-  runner_.reset();
 }
 
 bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {

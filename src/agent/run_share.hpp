@@ -48,9 +48,6 @@ class RunShare {
   // If it has a checkpoint beyond these rounds, by node, it stops its nodes and forgets all checkpoints, and reads the
   // folder again with the next plan. The logs go on, since a process must not take up a role in one epoch twice.
   void forget_beyond(const std::vector<Round>& rounds);
-  // Stops its nodes for good, so that they save no more, and writes the fingerprints that are only in memory.
-  void shut_down();
-  bool is_writing_records() const { return computed_ && computed_->stretches.is_writing(); }
   // None is set aside for a run that has to leave room for others.
   RoomRequest room() const {
     if (to_leave_.by_checkpoints > 0) return {};
@@ -67,7 +64,6 @@ class RunShare {
     StretchStore stretches;
     SnapshotServer server;
     SnapshotReplicator replicator;
-    FingerprintKeeper fingerprints;
   };
 
   bool has_checkpoint_beyond(const std::vector<Round>& rounds) const;
@@ -89,7 +85,6 @@ class RunShare {
   CounterFile counters_;
   std::unique_ptr<Runner> runner_;
   Generation spent_ = 0;  // The last that a former runner began.
-  bool is_shut_down_ = false;
   Lifetime life_;
 };
 

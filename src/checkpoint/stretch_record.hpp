@@ -19,20 +19,8 @@ constexpr StretchId stretch_of(Round key) { return key - kForever; }
 inline constexpr StretchId kUnfinished = kForever / 2;
 constexpr StretchId unfinished_stretch(std::uint32_t generation) { return kUnfinished + generation; }
 
-// What other machines had kept of a stretch's fingerprints when a cell ended; see
-// agent/snapshots/fingerprint_copies.hpp. Such a record has no snapshot either. A stretch may have several, so each
-// goes by its stretch and its checksum.
-inline constexpr StretchId kPartial = kUnfinished + kUnfinished / 2;
-inline constexpr StretchId kPartialPerStretch = StretchId{1} << 20;
-constexpr Rounds partial_records(Rounds stretches) {
-  constexpr StretchId kMost = (kForever - kPartial) / kPartialPerStretch;
-  return {kPartial + std::min(stretches.first, kMost) * kPartialPerStretch,
-          kPartial + std::min(stretches.end, kMost) * kPartialPerStretch};
-}
-constexpr StretchId partial_record(StretchId stretch, std::uint32_t sum) {
-  return kPartial + stretch * kPartialPerStretch + sum % kPartialPerStretch;
-}
-constexpr StretchId stretch_of_partial(StretchId id) { return (id - kPartial) / kPartialPerStretch; }
+// No record from here on is wanted. Older folders may have some, which are deleted like any that are not.
+inline constexpr StretchId kEndOfRecords = kUnfinished + kUnfinished / 2;
 
 struct StretchRecord {
   Rounds rounds;        // The stretch's last ones. A node that has moved to another machine has forgotten the rest.

@@ -92,11 +92,10 @@ struct RunDirective {
   std::map<LogId, Round> committed;          // Of its nodes' feeds that have no head to say so.
   std::optional<RoomToLeave> room_to_leave;  // Without it, the last one stands.
   std::vector<CopyName> unfit_repairs;       // What has been fetched of these may be given up.
-  std::vector<MachineId> forgotten;          // Comes with `shelves`. Nothing waits for these machines.
   Round array_round = 0;                     // See coordinator/feeds/silences.hpp.
   bool stands = false;  // Work that should move does not, on this machine; see coordinator/runs/standstills.hpp.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, forgotten, array_round,
+            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, array_round,
             stands)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");

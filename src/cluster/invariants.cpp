@@ -21,7 +21,8 @@ void check_chain(const LogLayout& log) {
   const std::vector<MachineId> members = log.tail.ensemble.machines();
   TL_ASSERT(members.size() >= 2 && std::set(members.begin(), members.end()).size() == log.tail.ensemble.code.n);
   TL_ASSERT(log.is_feed || log.tail.ensemble.code.is_mirror());
-  TL_ASSERT(!log.is_feed || (log.abandoned.empty() && log.recompute.empty()));
+  TL_ASSERT(!log.is_feed || log.abandoned.empty());
+  TL_ASSERT(!log.is_irreplaceable() || log.recompute.empty());
   if (const auto& next = log.tail.successor)
     TL_ASSERT(next->epoch > log.tail.epoch && next->ensemble.head().machine == log.tail.head());
   TL_ASSERT(log.recompute.end() <= log.tail.first);

@@ -80,7 +80,8 @@ bool Plan::is_replay_to_be_mended() const {
     return std::ranges::any_of(segment.holders, [&](const Holder& holder) { return !machines[holder.machine].up; });
   };
   return options.rerun && !is_audit() && !failed() && ended() && std::ranges::any_of(logs, [&](const LogLayout& log) {
-           return !log.lost.empty() || !log.recompute.empty() || std::ranges::any_of(log.sealed, lacks_a_holder);
+           return !log.is_irreplaceable() &&
+                  (!log.lost.empty() || !log.recompute.empty() || std::ranges::any_of(log.sealed, lacks_a_holder));
          });
 }
 
@@ -99,7 +100,7 @@ std::vector<Round> Plan::first_cuts() const {
 RoundSet Plan::stretches_wanted() const {
   const auto first_from = [&](Round round) { return std::min((round + stride - 1) / stride, kUnfinished); };
   RoundSet wanted;
-  wanted.add({options.rerun ? 0 : kUnfinished, kPartial});
+  wanted.add({options.rerun ? 0 : kUnfinished, kEndOfRecords});
   for (const LogLayout& log : logs) {
     wanted.add({first_from(log.trimmed), kUnfinished});
     for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
@@ -107,8 +108,6 @@ RoundSet Plan::stretches_wanted() const {
   for (const auto& [label, pin] : pins) {
     if (pin.cut) wanted.add({first_from(*pin.cut), first_from(*pin.cut + 1)});
   }
-  const RoundSet whole = wanted;
-  for (const Rounds run : whole.runs()) wanted.add(partial_records(run));
   return wanted;
 }
 

@@ -61,13 +61,12 @@ struct RunReport {
   std::uint64_t history_bytes = 0;
   std::vector<Generation> sound_cells;  // In which those began that can go on.
   bool lacks_processes = false;
-  std::map<LogId, Rounds> unrecorded;  // A cell broke, since it could check these against nothing.
   std::vector<ReceiverReport> receivers;
   std::vector<LogId> silent_feeds;  // Its collectors are flagging these, for their antennas' silence.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,
-            history_from, received_to, history_bytes, sound_cells, lacks_processes, unrecorded, receivers, silent_feeds,
+            history_from, received_to, history_bytes, sound_cells, lacks_processes, receivers, silent_feeds,
             failure_cause)
 
   const SourceReport* source(LogId feed) const {

@@ -41,8 +41,13 @@ struct Code {
   }
 
   // Fewer machines than this cannot give a round what it is promised, and the log waits.
-  static std::size_t least_machines(bool is_feed, std::size_t in_service) {
-    return is_feed && in_service >= kLeastCoded ? 3 : 2;
+  static std::size_t least_machines(bool is_irreplaceable, std::size_t in_service) {
+    return is_irreplaceable && in_service >= kLeastCoded ? 3 : 2;
+  }
+
+  // Outlasts as many losses, and likewise leaves out the slowest. A plugin's output has a feed's code in this form.
+  Code in_whole_copies() const {
+    return is_mirror() ? *this : Code{1, static_cast<std::uint8_t>(losses() + 1), static_cast<std::uint8_t>(n - k + 1)};
   }
 
   std::size_t losses() const { return w - k; }  // That an acknowledged round survives.

@@ -94,8 +94,8 @@ std::size_t Seats::limit_for(std::size_t count, std::size_t least) const {
   return limit;
 }
 
-std::size_t Seats::width(bool is_feed, std::size_t in_service) const {
-  return Code::least_machines(is_feed, in_service) > kShardsInARack ? feed_width_ : racks();
+std::size_t Seats::width(bool is_irreplaceable, std::size_t in_service) const {
+  return Code::least_machines(is_irreplaceable, in_service) > kShardsInARack ? feed_width_ : racks();
 }
 
 Code Seats::code(bool is_feed, std::size_t in_service) const {

@@ -77,11 +77,14 @@ class Seats {
   std::size_t limit_for(std::size_t count, std::size_t least) const;
 
   // How many members an ensemble can have, so that no rack has more than its code may lose.
-  std::size_t width(bool is_feed, std::size_t in_service) const;
-  bool can_open(bool is_feed, std::size_t in_service) const {
-    return width(is_feed, in_service) >= Code::least_machines(is_feed, in_service);
+  std::size_t width(bool is_irreplaceable, std::size_t in_service) const;
+  bool can_open(bool is_irreplaceable, std::size_t in_service) const {
+    return width(is_irreplaceable, in_service) >= Code::least_machines(is_irreplaceable, in_service);
   }
   Code code(bool is_feed, std::size_t in_service) const;
+  Code code(bool is_feed, bool is_from_plugin, std::size_t in_service) const {
+    return is_from_plugin ? code(true, in_service).in_whole_copies() : code(is_feed, in_service);
+  }
 
  private:
   std::size_t machines_ = 0;

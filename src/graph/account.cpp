@@ -42,6 +42,7 @@ Racks racks_of(std::span<const Candidate> machines) {
 
 Account::Account(const Graph& graph, std::span<const Candidate> machines)
     : graph_(&graph),
+      is_from_plugin_(logs_from_plugins(graph)),
       racks_(racks_of(machines)),
       seats_(racks_, [&](MachineId id) { return machines[id].usable; }),
       apart_(loads_apart(graph)),

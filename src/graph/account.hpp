@@ -37,7 +37,7 @@ class Account {
   std::size_t size() const { return load_.size(); }
   const std::vector<MachineId>& usable() const { return usable_; }
   const Racks& racks() const { return racks_; }
-  Code code_of(LogId log) const { return seats_.code(graph_->is_feed(log), usable_.size()); }
+  Code code_of(LogId log) const { return seats_.code(graph_->is_feed(log), is_from_plugin_[log], usable_.size()); }
   const Capacity& capacity(MachineId machine) const { return capacity_[machine]; }
   // By node, each on a machine of its own, with the heads of its logs.
   const std::vector<Load>& apart() const { return apart_; }
@@ -76,6 +76,7 @@ class Account {
   void limit_intake(double bytes);
 
   const Graph* graph_;
+  std::vector<bool> is_from_plugin_;  // By log.
   Racks racks_;
   Seats seats_;  // Of those that are usable.
   bool on_one_host_ = false;

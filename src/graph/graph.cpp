@@ -34,6 +34,24 @@ std::optional<std::int64_t> start_time_of(const Graph& graph) {
   }
 }
 
+std::vector<bool> logs_from_plugins(const Graph& graph) {
+  std::vector<NodeId> left;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    if (graph.nodes[node].from_plugin) left.push_back(node);
+  }
+  std::vector<bool> is_reached(graph.nodes.size());
+  while (!left.empty()) {
+    const NodeId node = left.back();
+    left.pop_back();
+    if (is_reached[node]) continue;
+    is_reached[node] = true;
+    for (const LinkId link : graph.nodes[node].links) left.push_back(graph.links[link].to);
+  }
+  std::vector<bool> logs(graph.feeds.size());
+  for (const LogSpec& output : graph.outputs) logs.push_back(is_reached[output.node]);
+  return logs;
+}
+
 std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes) {
   std::vector<bool> reaches(graph.nodes.size());
   while (!nodes.empty()) {

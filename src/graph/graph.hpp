@@ -91,6 +91,9 @@ std::optional<std::int64_t> start_time_of(const Graph& graph);
 // By node: whether it is one of `nodes`, or its frames reach one.
 std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes);
 
+// By log: whether it is an output of a plugin's node, or of a node that the frames of one reach.
+std::vector<bool> logs_from_plugins(const Graph& graph);
+
 // Upstream from the outputs, each node after its writers.
 std::vector<NodeId> depth_first_order(const Graph& graph);
 

@@ -65,8 +65,6 @@ void AppendSession::advance() {
     reader_.reset();
     const Round end = end_of_unclaimed();
     if (end == next_) break;
-    if (sender_.unchecked.overlaps({next_, std::min(end, layout().least_sure_end())}))
-      return refuse(Refusal::gap, next_);
     head_.append(waiting_.front().slice(0, (end - next_) * layout().frame_bytes));
     head_.note_flagged(flagged_.within({next_, head_.end()}));
     consume(head_.end() - next_);
@@ -90,8 +88,7 @@ Round AppendSession::end_of_unclaimed() const {
 // Works through the waiting frames whose rounds the log has. True if a frame for a new round is next.
 bool AppendSession::settle_known_rounds() {
   while (next_ < std::min(received_, head_.end())) {
-    if (layout().recompute.next(next_) == next_)
-      return sender_.unchecked.next(next_) == next_ ? refuse(Refusal::gap, next_) : restore(), false;
+    if (layout().recompute.next(next_) == next_) return restore(), false;
     const Round end = std::min({received_, head_.committed(), layout().recompute.next(next_)});
     if (next_ >= end) return false;  // Someone else sent it, and it is about to be committed.
     if (next_ < layout().trimmed && layout().is_feed) return refuse(Refusal::trimmed, layout().trimmed), false;
@@ -136,9 +133,8 @@ void AppendSession::restore() {
       if (round >= end) break;
       const Segment segment = layout().segment_of(round);
       Replica* copy = own_copy_(segment.epoch);
-      const Round unchecked = sender_.unchecked.next(round);
-      if (copy == nullptr || unchecked == round) return;
-      restored_end_ = std::min({end, segment.rounds.end, layout().recompute.reach(round), unchecked});
+      if (copy == nullptr) return;
+      restored_end_ = std::min({end, segment.rounds.end, layout().recompute.reach(round)});
       const Buffer part = frames.slice((round - first) * frame_bytes, (restored_end_ - round) * frame_bytes);
       copy->store(round, copy->format().make(round, part.view(), round));
     }

@@ -1,7 +1,7 @@
 // One writer's connection to a head. Frames for new rounds are appended; frames for rounds that the log has already are
 // compared with it. That one rule makes resending harmless, keeps input write-once, and checks every replayed output.
-// The exception is output that is being computed again, since there is nothing left to compare it with. If its
-// bytes could differ, the writer must have checked them.
+// The exception is output that is being computed again, since there is nothing left to compare it with. Only
+// built-in stages' output ever is.
 #pragma once
 
 #include <deque>

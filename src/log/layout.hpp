@@ -177,11 +177,15 @@ struct LogLayout {
   std::optional<Round> trimmed_under;  // The retention that last moved `trimmed`, if that was noted.
   // Another history has trimmed these, and a longer retention asks for them. They stay as far as the disks have them.
   RoundSet reprieved;
-  RoundSet found;  // Those of them that have since had all their copies. To miss them now is a loss.
+  RoundSet found;               // Those of them that have since had all their copies. To miss them now is a loss.
+  bool is_from_plugin = false;  // An output that a plugin's frames reach, and that might not come out the same again.
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
-            borrowed, epoch_ends, end_is_guessed, last_written, returned, trimmed_under, reprieved, found)
+            borrowed, epoch_ends, end_is_guessed, last_written, returned, trimmed_under, reprieved, found,
+            is_from_plugin)
   bool operator==(const LogLayout&) const = default;
 
+  // Its rounds are only ever copied. So it is acknowledged on more machines, and waits for those that know its end.
+  bool is_irreplaceable() const { return is_feed || is_from_plugin; }
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
   // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`, or from `end` on,

@@ -13,9 +13,7 @@ struct Sender {
   std::uint64_t token = 0;
   HostId host = 0;      // Of any other, if it is to draw the head there.
   std::string machine;  // Not sent: where that source was started. It sends nothing while the head is elsewhere.
-  // Its frames for these rounds of an output may not be those of the first time, so they replace no saved one.
-  RoundSet unchecked;
-  TL_FIELDS(token, host, unchecked)
+  TL_FIELDS(token, host)
 };
 
 // Writer to head. The body is whole frames, perhaps none. Each Append follows on from the last.

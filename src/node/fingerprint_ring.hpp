@@ -37,9 +37,6 @@ class FingerprintRing {
     fingerprint(step.ports, before_wrap, ring_.first(next_));
   }
 
-  // The node must be held within kMostRoundsInAStep of that round.
-  std::uint32_t at(Round round) const { return ring_[round % ring_.size()]; }
-
   // As many as it still has, of rounds that the node has run.
   std::vector<std::uint32_t> last_of(Rounds rounds) const {
     rounds.first = std::clamp(known().first, rounds.first, rounds.end);

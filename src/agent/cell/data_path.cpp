@@ -17,7 +17,7 @@ const Plan* lender_of(const LogLayout& log, const Plan& plan, const Lenders& len
 }
 
 DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders,
-                   Wiring wiring, FingerprintSenders& senders, ReplayChecks& checks, const Listener& listener)
+                   Wiring wiring, const Listener& listener)
     : host_(host),
       wiring_(std::move(wiring)),
       region_(host.make_region(wiring_.region_bytes, wiring_.scheduler.cores > 0)) {
@@ -31,9 +31,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
     } else if (graph.is_feed(log)) {
       feeds_.try_emplace(log, access, log, region_, placed.ring, plan.last_round());
     } else {
-      outputs_.emplace_back(
-          access, log, ring, kOutputMemoryBytes / outputs, senders.contains(log) ? &senders.at(log) : nullptr,
-          checks.contains(log) ? &checks.at(log) : nullptr, std::bind_front(listener.on_refused, log));
+      outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, std::bind_front(listener.on_refused, log));
     }
   }
   wiring_.relay.region = region_;

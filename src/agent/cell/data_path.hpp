@@ -4,9 +4,7 @@
 #include <list>
 
 #include "agent/cell/pumps.hpp"
-#include "agent/cell/replay_check.hpp"
 #include "agent/cell/wiring.hpp"
-#include "agent/snapshots/fingerprint_copies.hpp"
 #include "cluster/report.hpp"
 #include "node/host.hpp"
 
@@ -23,7 +21,7 @@ class DataPath {
     std::function<void(LogId, Round)> on_difference;
   };
   DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders, Wiring wiring,
-           FingerprintSenders& senders, ReplayChecks& checks, const Listener& listener);
+           const Listener& listener);
   ~DataPath();
 
   bool is_in(const Plan& plan) const {

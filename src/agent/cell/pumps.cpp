@@ -2,18 +2,9 @@
 
 #include <cstring>
 
-#include "agent/cell/replay_check.hpp"
-#include "agent/snapshots/fingerprint_copies.hpp"
 #include "core/bulk_copy.hpp"
 
 namespace tidelock {
-namespace {
-
-RoundSet unchecked_by(const ReplayCheck* check) {
-  return (check != nullptr ? check->rounds() : RoundSet{}).missing({0, kForever});
-}
-
-}  // namespace
 
 ReadAhead::ReadAhead(LogAccess access, LogId log, Rounds rounds, Round committed, Task on_frames)
     : loop_(access.loop), reader_(access, log), unread_(rounds), next_(rounds.first), on_frames_(std::move(on_frames)) {
@@ -92,14 +83,11 @@ void FeedPump::pump() {
   frames_.top_up();
 }
 
-OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, FingerprintSender* sender,
-                       ReplayCheck* check, std::function<void(const Refused&)> on_refused)
+OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
+                       std::function<void(const Refused&)> on_refused)
     : ring_(ring),
       end_(access.directory.ended() ? access.directory.logs[log].owed_end : kForever),
-      sender_(sender),
-      check_(check),
-      writer_(access, log, ring.read(), window_bytes,
-              {.unchecked = sender != nullptr ? unchecked_by(check) : RoundSet{}}) {
+      writer_(access, log, ring.read(), window_bytes) {
   writer_.on_acked = [this](const Acked&) { pump(); };
   writer_.on_refused = std::move(on_refused);
 }
@@ -107,14 +95,9 @@ OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t windo
 void OutputPump::pump() {
   const std::size_t frame_bytes = ring_.place().frame_bytes;
   while (writer_.end() < end_) {
-    Round end = std::min(ring_.written(), end_);
-    if (check_ != nullptr) {
-      end = check_->examine({ring_.read(), end});
-      if (check_->is_trial()) return free_slots(end);
-    }
+    const Round end = std::min(ring_.written(), end_);
     const Round count = std::min(end - writer_.end(), writer_.room());
     if (count == 0) return;
-    if (sender_ != nullptr) sender_->send({writer_.end(), writer_.end() + count});
     writer_.push(Buffer::build(count * frame_bytes, [&](std::span<std::byte> frames) {
       for (Round i = 0; i < count; ++i)
         std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);

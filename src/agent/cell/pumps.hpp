@@ -9,9 +9,6 @@
 
 namespace tidelock {
 
-class FingerprintSender;
-class ReplayCheck;
-
 // Reads a log ahead of its user, so that a trip to the log is never between a node and its next frame.
 class ReadAhead {
  public:
@@ -59,10 +56,8 @@ class FeedPump {
 
 class OutputPump {
  public:
-  // It has a `sender` if its frames may differ from the first time's. They then replace only the rounds of `check`.
-  // Either may be null.
-  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, FingerprintSender* sender,
-             ReplayCheck* check, std::function<void(const Refused&)> on_refused);
+  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
+             std::function<void(const Refused&)> on_refused);
   void pump();
 
  private:
@@ -70,8 +65,6 @@ class OutputPump {
 
   Ring ring_;
   Round end_;  // An output of a run that has ended gets only what it is owed.
-  FingerprintSender* sender_;
-  ReplayCheck* check_;
   LogWriter writer_;
 };
 

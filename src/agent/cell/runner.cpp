@@ -5,8 +5,6 @@
 
 #include <set>
 
-#include "cluster/checked_rounds.hpp"
-
 namespace tidelock {
 namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
@@ -119,8 +117,6 @@ void Runner::end_cell(Generation began, Cell& cell) {
   note_fetched(*cell.path);
   cell.path->count_links(links_);
   cell.path.reset();
-  cell.senders.clear();
-  cell.checks.clear();
   cut_taker_.end(began);
   auditor_.reset();
 }
@@ -128,7 +124,6 @@ void Runner::end_cell(Generation began, Cell& cell) {
 // The cells that live on do not wait for the new one, and its processes start while its snapshots are on their way.
 void Runner::enter_generation() {
   entered_ = plan_.generation;
-  shelves_.reset();  // They were of the nodes that it had before.
   shortage_.reset();
   std::vector<NodeId> mine;
   Cell fresh;
@@ -151,10 +146,6 @@ void Runner::enter_generation() {
   }
   if (broken_ == entered_) on_news_();
   supervisor_.employ(mine, plan_);
-  // What a stage takes from its process would be the same in a trial and after it.
-  for (const NodeId node : rounds_to_check(plan_, *graph_).empty() ? std::vector<NodeId>{} : mine) {
-    if (graph_->nodes[node].from_plugin && plan_.starts_anew(node)) supervisor_.renew(node);
-  }
   if (!fresh.nodes.empty()) cells_[entered_] = std::move(fresh);
 }
 
@@ -163,43 +154,7 @@ bool Runner::can_begin(const Cell& cell) const {
     const Round cut = plan_.cuts[part];
     if (cut != plan_.blank_cut() && checkpoints_.find(cut, nodes).size() < nodes.size()) return false;
   }
-  return has_lenders() && (shelves_ || rounds_to_check(plan_, *graph_).empty());
-}
-
-void Runner::begin_checks(Cell& cell, const Wiring& wiring) {
-  cell.senders.clear();
-  cell.checks.clear();
-  const CheckedRounds checked = rounds_to_check(plan_, *graph_);
-  for (auto& [log, prints] : trials_) {
-    if (!checked.contains(log)) prints.clear();  // The entry stays, since an older cell's check may refer to it.
-  }
-  const std::vector<bool> may_differ = follows_from_plugins(*graph_);
-  for (const auto& entry : wiring.logs) {
-    const LogId log = entry.first;
-    const NodeId node = graph_->log(log).node;
-    if (graph_->is_feed(log) || plan_.logs[log].borrowed || !may_differ[node]) continue;
-    const Stretches stretches = supervisor_.stretches_of(node);
-    const FingerprintRing ring = supervisor_.fingerprints_of(node);
-    cell.senders.try_emplace(log, access_.loop, access_.network, plan_, access_.self,
-                             FingerprintSender::Subject{log, node, stretches, ring});
-    if (RoundSet rounds = rounds_out_of_reach(plan_, log, forgotten_); !rounds.empty())
-      cell.uncompared[log] = std::move(rounds);
-    if (!checked.contains(log)) continue;
-    const ReplayCheck::Subject subject{log,
-                                       node,
-                                       stretches,
-                                       checked.at(log),
-                                       rounds_away(plan_, log, forgotten_),
-                                       std::bind_front(&FingerprintRing::at, ring)};
-    const auto give_up = [this, log, &cell, began = entered_](Rounds rounds) {
-      cell.unrecorded[log] = rounds;
-      note_broken(began);
-    };
-    const ReplayCheck::Listener listener{[this] { pump(); }, std::bind_front(&Runner::output_differs, this, log),
-                                         std::bind_front(&Runner::note_broken, this, entered_), give_up};
-    cell.checks.try_emplace(log, access_.loop, access_.network, plan_, subject, shelves_.value(), trials_[log],
-                            listener);
-  }
+  return has_lenders();
 }
 
 void Runner::begin_cell(Cell& cell) {
@@ -209,9 +164,7 @@ void Runner::begin_cell(Cell& cell) {
                                       findings_.add({round, Discrepancy::Kind::output, graph_->log(log).node});
                                     }};
   Wiring wiring(*graph_, shape_, plan_, access_.self, host_.history_budget_bytes());
-  begin_checks(cell, wiring);
-  cell.path = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_, std::move(wiring), cell.senders,
-                                         cell.checks, listener);
+  cell.path = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_, std::move(wiring), listener);
   cell.last = entered_;
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) cell.path->set_schedule_origin(schedule_.origin);
   cut_taker_.begin(entered_, cell.path->assignments());
@@ -235,26 +188,8 @@ void Runner::record(const Snapshot& record) {
   for (const auto& [began, cell] : cells_) {
     const auto company = cell.nodes.find(shape_.part[record.node]);
     if (company == cell.nodes.end() || !std::ranges::binary_search(company->second, record.node)) continue;
-    recorder_.add(as_evidence(cell, record), company->second);
+    recorder_.add(record, company->second);
   }
-}
-
-// Otherwise a later replay would be checked against this one, and take the place of the first.
-Snapshot Runner::as_evidence(const Cell& cell, const Snapshot& record) const {
-  if (cell.uncompared.empty()) return record;
-  const StretchRecord whole = open_record(record);
-  Rounds rounds = whole.rounds;
-  for (const auto& [log, uncompared] : cell.uncompared) {
-    if (graph_->log(log).node != record.node) continue;
-    const Tail& tail = plan_.logs[log].tail;
-    const Round end = std::min(rounds.end, tail.is_being_sealed() ? kForever : tail.first);
-    rounds.first = std::max(rounds.first, uncompared.within(Rounds{0, end}).end());
-  }
-  if (rounds == whole.rounds) return record;
-  if (rounds.empty()) return {record.cut, record.node};
-  std::vector<std::uint32_t> sums(rounds.count());
-  for (Round i = 0; i < sums.size(); ++i) sums[i] = whole.fingerprint(rounds.first + i);
-  return make_record(stretch_of(record.cut), record.node, begin_record(rounds, sums), whole.snapshot.view());
 }
 
 void Runner::record_the_end() {
@@ -267,12 +202,6 @@ void Runner::record_the_end() {
     }
   }
   recorder_.flush();
-}
-
-void Runner::write_fingerprints(FingerprintKeeper& keeper) const {
-  for (const auto& [began, cell] : cells_) {
-    for (const auto& [log, sender] : cell.senders) keeper.write(sender.heading(), sender.sent());
-  }
 }
 
 void Runner::go_on_auditing(const RunDirective& directive) {
@@ -304,14 +233,6 @@ void Runner::pump() {
 }
 
 void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
-  const bool lacked_shelves = !std::exchange(shelves_, directive.shelves);
-  forgotten_ = directive.forgotten;
-  if (shelves_ && lacked_shelves) follow_plan();
-  for (auto& [began, cell] : cells_) {
-    for (auto& [log, check] : cell.checks) {
-      if (shelves_) check.note_shelves(*shelves_);
-    }
-  }
   if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
   for (DataPath* path : paths()) {
     path->set_ceiling(std::min(directive.ceiling, kForever));
@@ -419,7 +340,6 @@ void Runner::report_cells(RunReport& report) {
   report.received_to.assign(report.nodes.size(), kForever);
   std::vector<TrunkLag> lags;
   for (auto& [began, cell] : cells_) {
-    report.unrecorded.insert(cell.unrecorded.begin(), cell.unrecorded.end());
     if (!cell.path) continue;
     if (cell.path->lacks_history()) cell.broken = true, broken_ = entered_;  // It goes back, and makes them again.
     if (!cell.broken) report.sound_cells.push_back(began);

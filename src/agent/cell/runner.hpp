@@ -28,7 +28,6 @@ class Runner {
   Round rewind_point(NodeId node) const { return cut_taker_.rewind_point(node); }
   void pump();
   void report(RunReport& report);
-  void write_fingerprints(FingerprintKeeper& keeper) const;
   // The share of its scheduled rate that the run has missed since this was last asked, if it is behind.
   double shortfall();
 
@@ -50,11 +49,6 @@ class Runner {
   // It is remembered from when its processes are started until the generation after its end.
   struct Cell {
     std::map<PartId, std::vector<NodeId>> nodes;
-    // These four are of the outputs that follow from plugins.
-    FingerprintSenders senders;
-    ReplayChecks checks;
-    std::map<LogId, RoundSet> uncompared;  // What it makes of these rounds is no evidence of what was saved.
-    std::map<LogId, Rounds> unrecorded;
     std::unique_ptr<DataPath> path;  // While it runs.
     Generation last = 0;             // That it began in, or went on into.
     bool broken = false;
@@ -66,13 +60,11 @@ class Runner {
   void end_cell(Generation began, Cell& cell);
   void enter_generation();
   void begin_cell(Cell& cell);
-  void begin_checks(Cell& cell, const Wiring& wiring);
   bool can_begin(const Cell& cell) const;
   void note_broken(Generation began);
   void keep_schedule(Duration age, Incarnation coordinator);
   bool has_lenders() const;
   void record(const Snapshot& record);
-  Snapshot as_evidence(const Cell& cell, const Snapshot& record) const;
   void record_the_end();
   void go_on_auditing(const RunDirective& directive);
   void report_audit(RunReport& report) const;
@@ -97,10 +89,7 @@ class Runner {
   std::map<Generation, Cell> cells_;  // By when they began.
   Recorder recorder_;
   Findings findings_;
-  std::optional<Auditor> auditor_;             // For each generation of an audit.
-  std::optional<std::vector<Shelf>> shelves_;  // Of the last directive.
-  std::vector<MachineId> forgotten_;           // Likewise.
-  std::map<LogId, ReplayCheck::Prints> trials_;
+  std::optional<Auditor> auditor_;  // For each generation of an audit.
   bool has_end_to_record_ = false;
   Generation entered_ = 0;            // The last whose plan it has acted on,
   Generation started_ = 0;            // the last in which all its cells have begun,

@@ -55,11 +55,6 @@ void Supervisor::employ(const std::vector<NodeId>& nodes, const Plan& plan) {
   start_soon();
 }
 
-void Supervisor::renew(NodeId node) {
-  if (Member& member = members_.at(node); member.assigned != 0) member.process.reset();
-  start_soon();
-}
-
 void Supervisor::dismiss() {
   for (auto& [node, member] : members_) {
     member.wanted = false;

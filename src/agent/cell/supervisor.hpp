@@ -17,8 +17,6 @@ class Supervisor {
 
   // Exactly these nodes run here from now on. The plan says what each has been through elsewhere.
   void employ(const std::vector<NodeId>& nodes, const Plan& plan);
-  // Gives it a new process, if it has run in its present one.
-  void renew(NodeId node);
   // Ends the processes, and keeps their last figures.
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);

@@ -3,7 +3,6 @@
 #include "agent/cell/crowding.hpp"
 #include "agent/cell/history.hpp"
 #include "agent/cell/watchers.hpp"
-#include "cluster/checked_rounds.hpp"
 #include "graph/late_start.hpp"
 #include "link/loans.hpp"
 #include "link/scheduler.hpp"
@@ -51,13 +50,10 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
     const Round passed = std::min(start(link.to), shape.round_at(link.to, plan.passed[part]));
     wiring.links[id].unread = std::min<Round>(start(link.to) - passed, link.bound - shape.frames_held(link));
   }
-  const CheckedRounds checked = rounds_to_check(plan, graph);
   for (LogId id = 0; id < graph.log_count(); ++id) {
     const LogSpec& log = graph.log(id);
     if (!is_here(log.node)) continue;
     RingPlace ring{0, 0, log_slots(graph, id), log.frame_bytes, kAgentBell, kAgentBell};
-    // The node must still have the fingerprints of the frames that wait here.
-    if (checked.contains(id)) ring.slots = std::min<std::uint32_t>(ring.slots, kMostRoundsInAStep);
     (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
     if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
     if (graph.is_feed(id)) ring.room_reason = kRoomForInput;

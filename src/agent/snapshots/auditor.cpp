@@ -27,7 +27,7 @@ std::optional<SnapshotOrder> Auditor::locate(Key key, const std::vector<Shelf>& 
   StretchId end = kUnfinished + 1;
   for (const Shelf& shelf : shelves) {
     if (std::ranges::binary_search(shelf.nodes, node))
-      end = std::max(end, shelf.stretches.within(Rounds{0, kPartial}).end());
+      end = std::max(end, shelf.stretches.within(Rounds{0, kEndOfRecords}).end());
   }
   for (const StretchId id : {stretch, end - 1}) {
     std::vector<MachineId> holders;

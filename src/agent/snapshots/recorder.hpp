@@ -9,18 +9,18 @@ class Recorder {
  public:
   explicit Recorder(StretchStore& store) : store_(store) {}
 
-  // `company` are the nodes that it is to wait for, itself among them. One with no bytes is left out.
+  // `company` are the nodes that it is to wait for, itself among them.
   void add(const Snapshot& record, const std::vector<NodeId>& company) {
     const StretchId id = stretch_of(record.cut);
     if (store_.has(id, record.node)) return;
     // After a rewind it comes again, and perhaps with fewer fingerprints.
-    if (Snapshot& kept = waiting_[{id, record.node}]; kept.bytes.empty()) kept = record;
+    waiting_.try_emplace({id, record.node}, record);
     const auto is_in = [&](NodeId node) { return waiting_.contains({id, node}) || store_.has(id, node); };
     if (!std::ranges::all_of(company, is_in)) return;
     std::vector<Snapshot> records;
     for (const NodeId node : company) {
       const auto entry = waiting_.extract({id, node});
-      if (entry && !entry.mapped().bytes.empty()) records.push_back(std::move(entry.mapped()));
+      if (entry) records.push_back(std::move(entry.mapped()));
     }
     store_.add(std::move(records));
   }
@@ -28,9 +28,7 @@ class Recorder {
   // Waits for no more.
   void flush() {
     std::map<StretchId, std::vector<Snapshot>> files;
-    for (const auto& [key, record] : std::exchange(waiting_, {})) {
-      if (!record.bytes.empty()) files[key.first].push_back(record);
-    }
+    for (const auto& [key, record] : std::exchange(waiting_, {})) files[key.first].push_back(record);
     for (auto& [id, records] : files) store_.add(std::move(records));
   }
 

@@ -64,7 +64,6 @@ std::string page_url(HostPort http, const Fd& socket, const Address& advertised)
 int serve(const Options& options) {
   constexpr std::size_t kLeastDescriptors = 256;
   constexpr std::size_t kLongestName = 255;
-  constexpr Duration kLongestShutdown = 5s;
   if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
   // Every machine's are in the cluster's record, which is one value in etcd.
   if (std::max({options.name.size(), options.rack.size(), options.advertise.size()}) > kLongestName)
@@ -84,8 +83,8 @@ int serve(const Options& options) {
   std::signal(SIGPIPE, SIG_IGN);
 
   EventLoop loop;
-  Task shut_down;  // The signals must be blocked before any thread starts.
-  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { shut_down(); });
+  // The signals must be blocked before any thread starts.
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
   FileDisk disk(loop, options.dir, options.spare_bytes);
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
@@ -140,10 +139,6 @@ int serve(const Options& options) {
       spdlog::error("the agent at {} has the name {}, so this one takes no part; give each its own --name",
                     named->address, options.name);
   });
-  shut_down = [&] {
-    loop.after(kLongestShutdown, [&] { loop.stop(); });
-    agent.shut_down([&] { loop.stop(); });
-  };
   const Ticker giving_back(door_loop, kGiveBackPeriod, give_back_freed_memory);
   const Ticker reserving(door_loop, kReservePeriod, keep_memory_in_reserve);
   const LoopThread door("listener", door_loop);

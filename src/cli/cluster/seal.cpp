@@ -29,8 +29,8 @@ int seal(const Options& options) {
   const Time deadline = session.loop().now() + ClientSession::kPatience;
   while (session.loop().now() < deadline) {
     const Status status = session.ask(request);
-    // A feed that has been sealed may still wait for a third machine.
-    const bool is_sealed = layout.is_feed && session.view().plan().logs.at(log).tail.is_final();
+    // A log that has been sealed may still wait for a third machine.
+    const bool is_sealed = layout.is_irreplaceable() && session.view().plan().logs.at(log).tail.is_final();
     if (!status.logs.at(log).open && !is_sealed) continue;
     if (!status.cannot_go_on.empty()) fmt::print(stderr, "{}\n", status.cannot_go_on);
     const Round end = status.logs[log].open ? status.logs[log].committed : session.view().plan().logs[log].tail.first;
@@ -55,9 +55,11 @@ Action define(CLI::App& app) {
       "anything shows, and opens a new one. After `recover` it only ends the feed, so that it can be read and\n"
       "exported; the run takes no more input.\n\n"
       "On five machines or more, first try `tidelock forget` for a machine that is gone: that may be enough.\n\n"
-      "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
-      "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
-      "end. This declares that it has.");
+      "An output that follows from a plugin stays closed as a feed does. Rounds beyond the end that this gives it are\n"
+      "made anew, and may differ from what a reader was given.\n\n"
+      "Any other output reopens by itself and catches up, unless the input for that has been trimmed. But if it\n"
+      "depends on no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps\n"
+      "failing at its end. This declares that it has.");
   return [options] { return seal(*options); };
 }
 

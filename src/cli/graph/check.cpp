@@ -48,8 +48,9 @@ void print_resources(const Graph& graph, const Racks& racks) {
   double link_bytes = 0, state_bytes = 0, logged_bytes = 0;
   for (const LinkSpec& link : graph.links) link_bytes += static_cast<double>(link.bound) * link.frame_bytes;
   for (const NodeSpec& node : graph.nodes) state_bytes += static_cast<double>(node.state_bytes);
+  const std::vector<bool> is_from_plugin = logs_from_plugins(graph);
   for (LogId log = 0; log < graph.log_count(); ++log) {
-    const Code code = seats.code(graph.is_feed(log), machines);
+    const Code code = seats.code(graph.is_feed(log), is_from_plugin[log], machines);
     logged_bytes += static_cast<double>(graph.log(log).frame_bytes) * code.n / code.k;
   }
   fmt::print("memory  {} in links and {} of state, before checkpoints\n", in_units(link_bytes), in_units(state_bytes));

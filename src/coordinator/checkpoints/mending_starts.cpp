@@ -45,7 +45,7 @@ std::set<Round> mending_starts(const Plan& plan, const Graph& graph, const CutSh
   RoundSet wanted;
   RoundSet under_way;  // What has been mended still seems wanted while its holders are away.
   for (const LogId log : logs_of_part) {
-    if (graph.is_feed(log)) continue;
+    if (plan.logs[log].is_irreplaceable()) continue;
     wanted.add(as_cuts(wanting(plan, plan.logs[log]), offset_of(log)));
     under_way.add(as_cuts(plan.logs[log].recompute, offset_of(log)));
   }

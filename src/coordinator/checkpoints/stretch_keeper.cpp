@@ -1,6 +1,5 @@
 #include "coordinator/checkpoints/stretch_keeper.hpp"
 
-#include "cluster/checked_rounds.hpp"
 #include "graph/cut.hpp"
 #include "log/coverage.hpp"
 
@@ -9,20 +8,11 @@ namespace {
 
 constexpr std::size_t kMendedAtOnce = 8;  // Of one node's records.
 
-// Notes, by machine, the records of the rounds that it holds of that output.
-void add_holders(std::map<MachineId, RoundSet>& holders, const LogLayout& log, Stretches stretches, bool with_sealed) {
-  const auto add = [&](const Segment& segment) {
-    const Rounds ids{stretches.containing(segment.rounds.first),
-                     std::min(stretches.containing(segment.rounds.end - 1) + 1, kUnfinished)};
-    for (const Holder& holder : segment.holders) {
-      RoundSet& records = holders[holder.machine];
-      records.add(ids);
-      records.add(partial_records(ids));
-      if (segment.rounds.end >= log.tail.first) records.add({kUnfinished, kPartial});
-    }
-  };
-  if (with_sealed) std::ranges::for_each(log.sealed, add);
-  if (log.tail.state != TailState::idle) add(log.tail.as_segment());
+// Notes, by machine, the records of the rounds that it holds of that output's tail.
+void add_holders(std::map<MachineId, RoundSet>& holders, const Tail& tail, Stretches stretches) {
+  if (tail.state == TailState::idle) return;
+  for (const Holder& holder : tail.as_segment().holders)
+    holders[holder.machine].add({stretches.containing(tail.first), kEndOfRecords});
 }
 
 }  // namespace
@@ -38,11 +28,10 @@ void StretchKeeper::update(const Plan& plan, const Graph& graph, const RunReport
     for (const StoredStretches& stored : reports.latest(id)->stretches) stock.shelves.push_back({stored, id});
     if (reports.is_leaving(id)) stock.leaving.insert(id);
   }
-  if (may_differ_.empty())
-    std::tie(may_differ_, offsets_) = std::pair(follows_from_plugins(graph), cut_shape(graph).offset);
+  if (offsets_.empty()) offsets_ = cut_shape(graph).offset;
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
     const NodeId node = graph.log(log).node;
-    add_holders(stock.output_holders[node], plan.logs[log], {plan.stride, offsets_[node]}, may_differ_[node]);
+    add_holders(stock.output_holders[node], plan.logs[log].tail, {plan.stride, offsets_[node]});
   }
   if (stock == stock_) return;
   stock_ = std::move(stock);
@@ -79,22 +68,6 @@ void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves
   // The oldest first: if the run is being trimmed, those are the ones that are pinned.
   StretchId id = exposed.next(0);
   for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = exposed.next(id + 1)) order(id, node, shelves);
-  const RoundSet beside = exposed.missing(only_beside_output(node, shelves));
-  id = beside.next(0);
-  for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = beside.next(id + 1)) order(id, node, shelves);
-}
-
-// A log's repair may choose the very machine that was given the record since it had none of the log.
-RoundSet StretchKeeper::only_beside_output(NodeId node, const std::vector<const Shelf*>& shelves) const {
-  if (!may_differ_[node] || !stock_.output_holders.contains(node)) return {};
-  const std::map<MachineId, RoundSet>& holders = stock_.output_holders.at(node);
-  RoundSet ids = found_[node].within(stock_.wanted);
-  for (const Shelf* shelf : shelves) {
-    if (stock_.leaving.contains(shelf->machine)) continue;
-    const auto held = holders.find(shelf->machine);
-    ids.remove(held == holders.end() ? shelf->stretches : held->second.missing(shelf->stretches));
-  }
-  return ids;
 }
 
 // One more machine is to fetch it.
@@ -117,7 +90,7 @@ void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const She
     }
   }
   MachineId keeper = keeper_but(with_output);
-  if (keeper == kNoMachine && exposed_[node].covers({id, id + 1})) keeper = keeper_but({});
+  if (keeper == kNoMachine) keeper = keeper_but({});
   if (keeper != kNoMachine) orders_[{keeper, id, source}].push_back(node);
 }
 

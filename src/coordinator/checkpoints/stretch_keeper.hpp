@@ -42,12 +42,10 @@ class StretchKeeper {
     bool operator==(const Stock&) const = default;
   };
   void assess(NodeId node, const std::vector<const Shelf*>& shelves);
-  RoundSet only_beside_output(NodeId node, const std::vector<const Shelf*>& shelves) const;
   void order(StretchId id, NodeId node, const std::vector<const Shelf*>& shelves);
 
   Stock stock_;
-  std::vector<bool> may_differ_;  // By node.
-  std::vector<Round> offsets_;    // Likewise.
+  std::vector<Round> offsets_;  // By node.
   RoundSet complete_;
   RoundSet safe_;
   std::vector<RoundSet> found_;    // By node: the records that there are,

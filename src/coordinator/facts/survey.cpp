@@ -17,13 +17,13 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   const Code code = segment.code;
   wants_wholes = only_wholes || code.is_mirror() || reports.workers() < code.w;
   most = wants_wholes ? Code::kMirrors : code.n;
-  // Machines that are away do not make fewer copies enough for input.
-  const bool is_feed = plan.logs[log].is_feed;
+  // Machines that are away do not make fewer copies enough for what cannot be made again.
+  const bool is_irreplaceable = plan.logs[log].is_irreplaceable();
   const std::size_t in_service = reports.in_service();
-  if (is_feed && code.is_mirror() && in_service >= Code::kLeastCoded && segment.rounds.end < kForever) ++most;
-  wanted = std::clamp(reports.workers(), Code::least_machines(is_feed, in_service), most);
+  if (is_irreplaceable && code.is_mirror() && in_service >= Code::kLeastCoded && segment.rounds.end < kForever) ++most;
+  wanted = std::clamp(reports.workers(), Code::least_machines(is_irreplaceable, in_service), most);
   const Seats& seats = reports.roomy_seats();
-  const bool is_too_wide = !wants_wholes && seats.width(is_feed, in_service) < wanted;
+  const bool is_too_wide = !wants_wholes && seats.width(is_irreplaceable, in_service) < wanted;
   most_in_a_rack = seats.limit_for(wanted, is_too_wide ? code.n - code.k : code.losses());
   const RoundSet kept = ignored.missing(plan.logs[log].kept(rounds));
   kept_rounds = kept.count();

@@ -9,7 +9,7 @@ namespace tidelock {
 inline bool can_keep_logs_open(const ClusterMap& map, const Racks& racks,
                                const std::function<bool(MachineId)>& is_at_hand) {
   const auto takes_input = [](const auto& run) {
-    const auto is_fed = [](const LogLayout& log) { return log.is_feed && !log.borrowed; };
+    const auto is_fed = [](const LogLayout& log) { return log.is_irreplaceable() && !log.borrowed; };
     return is_logging(run.second.state) && std::ranges::any_of(run.second.logs, is_fed);
   };
   const Seats seats(racks, [&](MachineId id) { return is_in_service(map, id) && is_at_hand(id); });

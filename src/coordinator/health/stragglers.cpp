@@ -29,7 +29,7 @@ bool most_are_starved(const Roll& roll) {
 // The machines that must be left, or the feeds of some run would wait.
 std::size_t least_to_leave(const ClusterMap& map) {
   const auto takes_input = [](const auto& run) {
-    const auto is_fed = [](const LogLayout& log) { return log.is_feed && !log.borrowed; };
+    const auto is_fed = [](const LogLayout& log) { return log.is_irreplaceable() && !log.borrowed; };
     return run.second.under_way() && std::ranges::any_of(run.second.logs, is_fed);
   };
   return Code::least_machines(std::ranges::any_of(map.runs, takes_input), map.in_service());

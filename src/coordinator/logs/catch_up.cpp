@@ -189,13 +189,11 @@ void note_given_up(LogLayout& log, Epoch epoch, Round end) {
   log.epoch_ends.try_emplace(epoch, EpochEnd{end, true, false, true});
 }
 
-void await_abandoned_disks(Plan& plan) {
-  for (LogLayout& log : plan.logs) {
-    for (const Abandoned& old : log.abandoned) {
-      std::erase_if(log.epoch_ends,
-                    [&](const auto& end) { return end.first == old.epoch && !end.second.is_provisional; });
-      note_given_up(log, old.epoch, log.tail.first);
-    }
+void await_abandoned_disks(LogLayout& log) {
+  for (const Abandoned& old : log.abandoned) {
+    std::erase_if(log.epoch_ends,
+                  [&](const auto& end) { return end.first == old.epoch && !end.second.is_provisional; });
+    note_given_up(log, old.epoch, log.tail.first);
   }
 }
 
@@ -262,7 +260,7 @@ bool is_fed(const Graph& graph, LogId log) {
 }
 
 bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log) {
-  if (graph.is_feed(log) || plan.unproven) return false;
+  if (plan.logs[log].is_irreplaceable() || plan.unproven) return false;
   const ClockSettings& clock = plan.options.clock;
   return (clock.pacing == Pacing::barrier && !plan.ended() && !graph.feeds.empty()) ||
          (clock.rate > 0 && !plan.options.guest && !is_fed(graph, log));

@@ -6,6 +6,9 @@
 // had been acknowledged, which no node can outrun by more than its links allow; the
 // schedule; and its members, should they return. Members that are out of sight may be saving still, so the schedule
 // counts only once they, or some node that they need, have been seen to stop.
+//
+// An output that follows from a plugin waits instead, as a feed does. If a recovery finds that it may have gone
+// further, it stays closed until those disks bring the rounds back, or the operator gives them up.
 #pragma once
 
 #include "coordinator/facts/progress.hpp"
@@ -37,8 +40,8 @@ void note_given_up(LogLayout& log, Epoch epoch, Round end);
 void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end);
 // What those members of an epoch that are up, and have restarted, say that they have of it.
 EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, Epoch epoch, const Ensemble& ensemble);
-// No replay of this run can be trusted, so its abandoned tails go on only with what their disks bring back.
-void await_abandoned_disks(Plan& plan);
+// No replay of this output can be trusted, so its abandoned tails go on only with what their disks bring back.
+void await_abandoned_disks(LogLayout& log);
 // Adds those rounds to the output once two disks have them, or has them made again if it has gone on in another epoch.
 void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log);
 

@@ -75,7 +75,7 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, MachineId lag
   }
   if (!avoided.empty()) {
     const Seats others(reports_.racks(), [&](MachineId id) { return !avoided.contains(id) && may_follow(log, id); });
-    if (others.width(log.is_feed, in_service_) < ensemble.code.n) avoided.clear();
+    if (others.width(log.is_irreplaceable(), in_service_) < ensemble.code.n) avoided.clear();
   }
   const auto fits = [&](MachineId id) {
     return id == beside ? may_lead(log, id) : !avoided.contains(id) && may_follow(log, id);

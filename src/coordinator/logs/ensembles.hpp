@@ -29,21 +29,25 @@ class Ensembles {
   // kNoMachine.
   MachineId pick_helper(const std::vector<Holder>& holders, std::uint32_t bytes, const Account::Filter& is_eligible);
   std::size_t roomy() const { return roomy_.machines(); }
-  std::size_t least_machines(const LogLayout& log) const { return Code::least_machines(log.is_feed, in_service_); }
+  std::size_t least_machines(const LogLayout& log) const {
+    return Code::least_machines(log.is_irreplaceable(), in_service_);
+  }
   // Whether enough machines take work, in enough racks, for an epoch to be opened.
-  bool can_open(const LogLayout& log) const { return reports_.seats().can_open(log.is_feed, in_service_); }
+  bool can_open(const LogLayout& log) const { return reports_.seats().can_open(log.is_irreplaceable(), in_service_); }
 
  private:
   bool has_room(MachineId id) const { return reports_.takes_work(id) && !reports_.short_of_disk(id); }
-  bool has_roomy_enough(const LogLayout& log) const { return roomy_.can_open(log.is_feed, in_service_); }
+  bool has_roomy_enough(const LogLayout& log) const { return roomy_.can_open(log.is_irreplaceable(), in_service_); }
   bool is_bad(const LogLayout& log, MachineId id) const {
     return reports_.is_leaving(id) || (has_roomy_enough(log) && reports_.short_of_disk(id));
   }
-  bool has_quick_enough(const LogLayout& log) const { return quick_.can_open(log.is_feed, in_service_); }
+  bool has_quick_enough(const LogLayout& log) const { return quick_.can_open(log.is_irreplaceable(), in_service_); }
   const Seats& seats_for(const LogLayout& log) const;
   // It was opened when the cluster was smaller, or had too few racks to lose one.
   bool is_too_weak(const LogLayout& log) const;
-  Code code_for(const LogLayout& log, const Seats& seats) const { return seats.code(log.is_feed, in_service_); }
+  Code code_for(const LogLayout& log, const Seats& seats) const {
+    return seats.code(log.is_feed, log.is_from_plugin, in_service_);
+  }
   bool is_fit(const LogLayout& log, MachineId id) const { return reports_.takes_work(id) && !is_bad(log, id); }
   bool may_lead(const LogLayout& log, MachineId id) const {
     return is_fit(log, id) && !(reports_.is_too_slow_to_lead(id) && has_quick_enough(log));

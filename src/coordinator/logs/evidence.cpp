@@ -31,6 +31,20 @@ std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutSh
   return seen;
 }
 
+// A cut goes to a disk only once every output of its part is saved that far.
+Round saved_by_checkpoints(const Plan& plan, const CutShape& shape, const RunReports& reports, NodeId node) {
+  Round saved = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.latest(id) == nullptr) continue;
+    for (const StoredCut& stored : reports.latest(id)->checkpoints) {
+      const auto is_in_its_part = [&](NodeId other) { return shape.part[other] == shape.part[node]; };
+      if (stored.durable && std::ranges::any_of(stored.nodes, is_in_its_part))
+        saved = std::max(saved, shape.round_at(node, stored.cut));
+    }
+  }
+  return saved;
+}
+
 }  // namespace
 
 void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
@@ -68,6 +82,14 @@ void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape,
     if (rounds.empty()) rounds = rounds_shown(plan, graph, shape, reports, progress);
     const Round read = read_by_guests.contains(feed) ? read_by_guests.at(feed) : 0;
     progress.logs[feed].committed = std::max({progress.committed(feed), rounds[graph.log(feed).node], read});
+  }
+  if (plan.fenced_at != 0) return;  // The disks may then have traces of output that another history saved.
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    const LogLayout& output = plan.logs[log];
+    if (!output.is_from_plugin || output.tail.state == TailState::idle || plan.can_vouch(output.tail.ensemble))
+      continue;
+    progress.logs[log].committed =
+        std::max(progress.shown_end(output, log), saved_by_checkpoints(plan, shape, reports, graph.log(log).node));
   }
 }
 

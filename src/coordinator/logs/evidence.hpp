@@ -19,7 +19,8 @@ std::vector<Round> rounds_shown(const Plan& plan, const Graph& graph, const CutS
 // Whether its members' processes can no longer vouch for the feed's end.
 bool needs_evidence(const Plan& plan, const LogLayout& log);
 
-// Raises the marks of those feeds. What the run's guests have read counts too.
+// Raises the marks of those feeds. What the run's guests have read counts too. For a plugin's output the evidence is
+// what status has shown, and the checkpoints on the disks.
 void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                     const std::map<LogId, Round>& read_by_guests, Progress& progress);
 

@@ -53,7 +53,7 @@ LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& 
   // Those rounds may have been acknowledged, though a new coordinator does not count them yet.
   count.is_full &= tail.state != TailState::copying;
   if (tail.state == TailState::open) {
-    const Code best = reports.seats().code(layout.is_feed, reports.in_service());
+    const Code best = reports.seats().code(layout.is_feed, layout.is_from_plugin, reports.in_service());
     count.is_full &= !tail.ensemble.code.is_mirror() || best.is_mirror();
     count.is_full &= tail.ensemble.code.losses() >= best.losses() && !is_crowded(tail.ensemble, reports.racks());
     // Until the tail is sealed, a new coordinator may count no rounds in it, and so miss no copies.

@@ -55,9 +55,11 @@ void LogSteering::create_all() {
   // A run from before a recovery may have been started already, on disks that have not been heard.
   const bool may_have_begun =
       reports_.may_hide_epochs() && !plan_.options.rerun && reports_.cluster().history.has_lost_term(plan_.first_term);
+  const std::vector<bool> is_from_plugin = logs_from_plugins(graph_);
   for (LogId log = 0; log < graph_.log_count(); ++log) {
     const LogSpec& spec = graph_.log(log);
     LogLayout layout{.name = spec.name, .is_feed = graph_.is_feed(log), .frame_bytes = spec.frame_bytes};
+    layout.is_from_plugin = is_from_plugin[log];
     layout.tail = {.state = TailState::idle};
     layout.tail.recovered = may_have_begun && !layout.is_feed;
     plan_.logs.push_back(std::move(layout));
@@ -228,7 +230,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   if (layout.returned && !reports_.all_current()) return;  // Or it would reopen before those rounds could be added.
   const auto members = hear_members(log);
   if (!members || segments_.awaited(tail.helpers) ||
-      (layout.is_feed && !plan_.can_vouch(tail.ensemble) && !evidence_is_in_))
+      (layout.is_irreplaceable() && !plan_.can_vouch(tail.ensemble) && !evidence_is_in_))
     return;
 
   // A disk that only undoes an earlier guess must not bar the run, as `recover` would, nor hold it up.
@@ -239,7 +241,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
   // Where one disk is seen to be old another may be too, and an output need not take that chance.
   const bool doubts_disks =
-      !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
+      !layout.is_irreplaceable() && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
   const bool proven = last && reports_.may_hide_end_of(tail).empty() && !doubts_disks;
   // The rounds that a seal takes in count as acknowledged from then on.
   const bool lacks_machines = last && !last->empty() && !ensembles_.can_open(layout);

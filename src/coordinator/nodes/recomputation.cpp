@@ -1,6 +1,5 @@
 #include "coordinator/nodes/recomputation.hpp"
 
-#include "cluster/checked_rounds.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "coordinator/logs/catch_up.hpp"
 
@@ -114,14 +113,13 @@ bool feeds_are_known(const Plan& plan) {
 }  // namespace
 
 void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& facts) {
-  note_unrecorded(plan, reports);
   if (!reports.all_in() || reports.calling_roll()) return;
   const Progress& progress = facts.progress;
   const CutKeeper& cuts = facts.cuts;
   if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
   if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
   has_failed_ &= plan.failed();
-  if (gives_other_bytes(plan)) await_abandoned_disks(plan);
+  if (gives_other_bytes(plan)) std::ranges::for_each(plan.logs, await_abandoned_disks);
   bool can_rewind = may_replay(plan);
   for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= !cuts.starts(part).empty();
   std::vector<RoundSet> gaps;
@@ -129,9 +127,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
   std::set<PartId> astray;  // Its present replay cannot reach what is wanted.
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
     LogLayout& layout = plan.logs[log];
-    RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
-    if (!missing.empty() && unrecorded_.contains(log))
-      missing.remove(rounds_away(plan, log, forgotten_machines(reports.cluster())).within(unrecorded_.at(log)));
+    if (layout.is_from_plugin) continue;
+    const RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
     if (missing.empty()) missing_since_.erase(log);
     if (missing.empty() && layout.recompute.empty() && layout.owed_end == 0 && !layout.catching_up()) continue;
 
@@ -178,15 +175,6 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Facts& fa
   if (outdated_ == plan.generation && recomputes(plan) && mends(plan) && loop_.now() >= restart_at_) plan.halt();
 }
 
-// A machine that comes back may bring their records.
-void Recomputation::note_unrecorded(const Plan& plan, const RunReports& reports) {
-  if (std::exchange(alive_, reports.alive()) < reports.alive()) unrecorded_.clear();
-  for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
-    const RunReport* report = reports.latest(plan.placement[graph_->log(log).node]);
-    if (report != nullptr && report->unrecorded.contains(log)) unrecorded_[log].add(report->unrecorded.at(log));
-  }
-}
-
 void Recomputation::take_turns(Plan& plan, const RunReports& reports, const Facts& facts) {
   Round missing = 0;
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) missing += rounds_to_replay(plan, facts, log);
@@ -198,14 +186,6 @@ void Recomputation::take_turns(Plan& plan, const RunReports& reports, const Fact
 bool Recomputation::may_replay(const Plan& plan) const {
   if (!plan.failed()) return true;
   return !has_failed_ && plan.options.is_original() && !gives_other_bytes(plan);
-}
-
-std::vector<MachineId> forgotten_machines(const ClusterRecord& cluster) {
-  std::vector<MachineId> forgotten;
-  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
-    if (cluster.standing(id) == Standing::forgotten) forgotten.push_back(id);
-  }
-  return forgotten;
 }
 
 bool recomputes(const Plan& plan) {

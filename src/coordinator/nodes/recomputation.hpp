@@ -3,7 +3,8 @@
 // into their old segment. Then the graph leaps forward to its latest checkpoint. If that takes long, new output
 // gets its turns in between.
 //
-// A run that has ended is mended in the same way, with nodes that run only as far as it takes.
+// A run that has ended is mended in the same way, with nodes that run only as far as it takes. An output that follows
+// from a plugin is left alone, since nothing could show that it comes out the same.
 // journal/recovery/computing-output-again.md has the reasons.
 #pragma once
 
@@ -13,7 +14,6 @@
 namespace tidelock {
 
 bool recomputes(const Plan& plan);
-std::vector<MachineId> forgotten_machines(const ClusterRecord& cluster);
 
 class Recomputation {
  public:
@@ -34,7 +34,6 @@ class Recomputation {
   void note_failed_replay() { has_failed_ = true; }
 
  private:
-  void note_unrecorded(const Plan& plan, const RunReports& reports);
   void take_turns(Plan& plan, const RunReports& reports, const Facts& facts);
   RoundSet overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports, Round from);
 
@@ -47,9 +46,6 @@ class Recomputation {
   MendingTurns turns_;
   Time restart_at_{};
   std::map<LogId, Time> shorten_at_;
-  // Of output that follows from a plugin. Only the saved bytes could show that these come out the same.
-  std::map<LogId, RoundSet> unrecorded_;
-  std::size_t alive_ = 0;  // Machines, at the last step.
   bool has_failed_ = false;
 };
 

@@ -1,6 +1,5 @@
 #include "coordinator/nodes/restarts.hpp"
 
-#include "cluster/checked_rounds.hpp"
 #include "coordinator/logs/ensembles.hpp"
 #include "coordinator/nodes/recomputation.hpp"
 #include "coordinator/nodes/survivors.hpp"
@@ -204,7 +203,7 @@ void Restarts::rewind_if_needed(Plan& plan, const RunReports& reports) {
   for (NodeId node = 0; node < placement.size(); ++node) {
     if (placement[node] != plan.placement[node]) plan.moved_in[node] = reports.cluster().history.next().sequence;
   }
-  if (cuts_.wants_all_back() || recomputes(plan) || !rounds_to_check(plan, *graph_).empty()) plan.halt();
+  if (cuts_.wants_all_back() || recomputes(plan)) plan.halt();
   Restart restart = choose_restart({plan, placement, *graph_, reports, progress_, cuts_, stretches_}, cuts);
   std::vector<Generation> cells;
   for (NodeId node = 0; node < restart.survives.size(); ++node)

@@ -1,6 +1,5 @@
 #include "coordinator/runs/open_run.hpp"
 
-#include "cluster/checked_rounds.hpp"
 #include "cluster/records.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "coordinator/runs/reruns.hpp"
@@ -199,19 +198,15 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
     if (spare.may_go) directive.releases.push_back(spare.name);
   }
   directive.record_orders = steering_->stretches().orders(machine);
-  const StretchKeeper* records = rounds_to_check(plan, steering_->graph()).empty() ? nullptr : &steering_->stretches();
-  if (plan.is_audit() && !plan.ended()) {
-    const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());
-    directive.ceiling = std::min(directive.ceiling, most);
-    records = ties.stretches;
-  }
-  if (records == nullptr || !records->ready()) return directive;
+  if (!plan.is_audit() || plan.ended()) return directive;
+  const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());
+  directive.ceiling = std::min(directive.ceiling, most);
+  if (ties.stretches == nullptr || !ties.stretches->ready()) return directive;
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < plan.placement.size(); ++node) {
     if (plan.placement[node] == machine) nodes.push_back(node);
   }
-  directive.shelves = records->shelves_of(nodes);
-  if (!plan.is_audit()) directive.forgotten = forgotten_machines(reports.cluster());
+  directive.shelves = ties.stretches->shelves_of(nodes);
   return directive;
 }
 

@@ -201,7 +201,7 @@ MachineSet RoomAccount::disks_to_go_round(const MachineSet& before) const {
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && !tight.contains(id);
   });
   const auto goes_on = [&](const LogLayout& log) {
-    return log.borrowed || others.can_open(log.is_feed, reports_.in_service());
+    return log.borrowed || others.can_open(log.is_irreplaceable(), reports_.in_service());
   };
   return !tight.empty() && std::ranges::all_of(plan_.logs, goes_on) ? tight : MachineSet{};
 }

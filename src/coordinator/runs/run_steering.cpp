@@ -39,11 +39,24 @@ void note_what_sources_left(Plan& plan, const Graph& graph, const RunReports& re
   }
 }
 
+// Also for a plan that was stored without the marks, and may have been computing such output again.
+void protect_plugins_outputs(Plan& plan, const std::vector<bool>& is_from_plugin) {
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    if (!is_from_plugin[id] || plan.logs[id].borrowed) continue;
+    LogLayout& log = plan.logs[id];
+    log.is_from_plugin = true;
+    log.recompute = {};
+    log.owed_end = 0;
+    await_abandoned_disks(log);
+  }
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
     : loop_(loop),
       graph_(std::move(graph)),
+      is_from_plugin_(logs_from_plugins(*graph_)),
       progress_(std::move(progress)),
       links_(std::move(links)),
       cuts_(loop, graph_),
@@ -66,6 +79,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
       reports.workers() >= 2)
     start(plan, reports);
   if (!plan.has_started()) return;
+  protect_plugins_outputs(plan, is_from_plugin_);
   if (plan.options.rerun && !plan.ended()) borrow_earlier_input(plan, *graph_, cuts_.shape());
   progress_.update(plan, *graph_, cuts_.shape(), reports);
   if (plan.options.guest) follow_host(plan, *graph_, cuts_.shape(), reports, ties, progress_);
@@ -262,6 +276,7 @@ bool RunSteering::wind_up_schedule(const Plan& plan, const Plan& next) {
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
   if (plan.logs[log].borrowed || (is_winding_up(plan) && rests_on_schedule(plan, *graph_, log))) return false;
+  if (plan.logs[log].is_from_plugin && plan.logs[log].catching_up()) return false;
   if (plan.expects_more(log)) return true;
   if (!graph_->is_feed(log)) return plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
@@ -290,6 +305,8 @@ Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogI
   const Time closed_since = closed_since_.try_emplace(log, loop_.now()).first->second;
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
+  const bool complete = progress_.committed(log) >= plan.most_rounds;
+  if (plan.logs[log].is_from_plugin) return complete && !tail.recovered ? Remedy::catch_up : Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
   // With no ceiling the disks are worth waiting for, unless every machine is back and still cannot show the end.
   const auto is_up = [&](MachineId id) { return plan.machines[id].up; };
@@ -305,7 +322,6 @@ Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogI
   };
   const PartId part = cuts_.shape().part[graph_->log(log).node];
   const bool can_replay = would_run && (cuts_.usable(part) || cuts_.would_be_usable(part, plan, end_of));
-  const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
 

@@ -101,6 +101,7 @@ class RunSteering {
 
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
+  std::vector<bool> is_from_plugin_;  // By log.
   Progress progress_;
   LinkCounts links_;
   CutKeeper cuts_;

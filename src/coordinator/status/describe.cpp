@@ -44,9 +44,16 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
 
 // That a lone machine waits for a second is said of the whole run.
 bool awaits_machines(const LogLayout& log, const RunReports& reports) {
-  const bool is_news = reports.workers() >= 2 || Code::least_machines(log.is_feed, reports.in_service()) > 2;
-  return is_news && !reports.seats().can_open(log.is_feed, reports.in_service()) && !log.borrowed &&
+  const bool is_news = reports.workers() >= 2 || Code::least_machines(log.is_irreplaceable(), reports.in_service()) > 2;
+  return is_news && !reports.seats().can_open(log.is_irreplaceable(), reports.in_service()) && !log.borrowed &&
          log.tail.state != TailState::open && !reports.calling_roll();
+}
+
+const char* why_a_third_is_needed(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, &LogLayout::is_from_plugin)
+             ? "the logs wait for a third machine, since among five or more input and a plugin's output must survive "
+               "the loss of any two"
+             : "the feeds wait for a third machine, since among five or more input must survive the loss of any two";
 }
 
 std::string why_logs_wait(const Plan& plan, const RunReports& reports) {
@@ -59,7 +66,7 @@ std::string why_logs_wait(const Plan& plan, const RunReports& reports) {
       "{}; bring back one of {}, or `tidelock forget` those that are gone for good",
       reports.seats().racks() < std::min<std::size_t>(reports.workers(), 2)
           ? "the logs wait for a second rack, since among three or more they must survive the loss of any one"
-          : "the feeds wait for a third machine, since among five or more input must survive the loss of any two",
+          : why_a_third_is_needed(plan),
       away.size() > kMostNamed ? fmt::format("the {} that are down", away.size()) : names_of(plan, away));
 }
 
@@ -86,11 +93,27 @@ LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, cons
   return entry;
 }
 
+// No replay crosses rounds that were trimmed, so each pin has a command of its own.
+std::string way_to_replace(const Plan& plan, const LogLayout& log) {
+  constexpr std::size_t kMostNamed = 4;
+  if (!log.is_from_plugin) return {};
+  std::vector<std::string> commands;
+  const RoundSet kept = log.kept({0, kForever});
+  for (const Rounds span : kept.runs()) {
+    const RoundSet lost = log.lost.within(span);
+    if (lost.empty() || commands.size() == kMostNamed) continue;
+    commands.push_back(fmt::format("`tidelock replay --run {0} --from {1} --to {2} --name {0}-{1}`", plan.name,
+                                   lost.next(0), lost.end()));
+  }
+  return fmt::format("; a plugin's output is never made again in place, so make it under a new name with {}",
+                     fmt::join(commands, " and "));
+}
+
 void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count, Status& status) {
   const LogLayout& layout = plan.logs[log];
   const auto problem = [&](const std::string& text) { status.add_problem(Topic::logs, layout.title() + " " + text); };
   if (!layout.lost.empty()) {
-    problem("has lost every copy of rounds " + layout.lost.to_string());
+    problem("has lost every copy of rounds " + layout.lost.to_string() + way_to_replace(plan, layout));
   } else if (!layout.recompute.empty()) {
     problem("has no copy of rounds " + layout.recompute.to_string() + ", and they are being computed again");
   } else if (!count.no_copy.empty()) {
@@ -104,6 +127,12 @@ void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, c
     problem("is being brought up to its full redundancy");
   }
   for (const Abandoned& old : layout.abandoned) {
+    if (layout.is_from_plugin) {
+      problem(fmt::format(
+          "is closed until {} bring back what more they may have saved; if they never will, see `tidelock seal --help`",
+          names_of(plan, old.ensemble.machines())));
+      continue;
+    }
     problem(fmt::format("is catching up with what {} may have saved, {}", names_of(plan, old.ensemble.machines()),
                         old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
                                                 : fmt::format("at most {} rounds", old.ceiling)));

@@ -1,10 +1,11 @@
-// Output that follows from a plugin, and has lost every copy, comes back with the same bytes or not at all.
+// Saved output that follows from a plugin is only ever copied. It has a feed's quorum, and waits as a feed does.
 #include "checkpoint/stretch_store.hpp"
 #include "support/small_run.hpp"
 
 namespace tidelock::sim {
 namespace {
 
+using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
@@ -38,22 +39,11 @@ struct PluginsOutput : SmallRun {
   }
   // Ten more rounds are saved and read, and the coordinator does not hear of that.
   void save_unseen() {
-    observe(7);
-    for (const std::size_t place : {0, 1, 2}) member(kOutput, place).computer().sickness.report_delay = 10s;
+    observe(9);
+    for (const MachineId id : log(kOutput).tail.ensemble.machines()) machine(id).computer().sickness.report_delay = 10s;
     ASSERT_TRUE(feed({2000, 2010}));
     world.run_for(100ms);
     ASSERT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
-  }
-  // In the middle of a stretch.
-  void move_the_node() {
-    SimMachine& home = machine(cluster.plan().placement[kMixer]);
-    home.computer().cut_power();
-    world.run_for(10s);
-    trickle({2000, 3000});
-    home.start();
-    world.run_for(20s);
-    saved = read(kOutput);
-    ASSERT_EQ(saved.size(), (kEnd + 1000) * kFrameBytes);
   }
   void stop() {
     cluster.ask({.verb = Verb::stop}, 1s);
@@ -77,198 +67,158 @@ struct PluginsOutput : SmallRun {
       machine(holder.machine).computer().cut_power();
     world.run_for(15s);
   }
-  static void differ_in(Round odd) {
-    Fickle::letter = [odd](Round round) { return round == odd ? '#' : '.'; };
+  // It agrees with itself from then on, as a stage does whose bytes depend on its machine.
+  static void change_the_stage() {
+    Fickle::letter = [](Round) { return '#'; };
   }
-  // First in one way, and then in another.
-  static void keep_differing_in(Round odd) {
-    Fickle::letter = [odd, times = 0](Round round) mutable { return round != odd ? '.' : ++times == 1 ? '#' : '$'; };
+  void bring_all_back() {
+    for (SimMachine& each : cluster.machines()) each.computer().sickness = {};
+    start_all();
+    world.run_for(20s);
   }
-  void expect_caught(Round round) {
-    EXPECT_EQ(read(kOutput).find_first_of("#$"), std::string::npos);
-    EXPECT_THAT(cluster.plan().failure, HasSubstr("node sum is not deterministic"));
-    EXPECT_THAT(cluster.plan().failure, HasSubstr(fmt::format("round {}", round)));
+  void accept_loss() {
+    ASSERT_TRUE(cluster.ask({.verb = Verb::seal, .log = kOutput, .epoch = log(kOutput).tail.epoch}, 5s));
+    world.run_for(10s);
   }
-  void expect_mended() {
-    EXPECT_TRUE(read(kOutput) == saved);
-    EXPECT_THAT(cluster.plan().failure, IsEmpty());
+  void expect_closed() {
+    EXPECT_TRUE(log(kOutput).tail.is_being_sealed());
+    EXPECT_THAT(status().problems, Contains(HasSubstr("output out is closed until")));
+  }
+  void expect_nothing_replaced() {
+    for (const Round first : {Round{0}, Round{1000}, kEnd - 1})
+      EXPECT_THAT(read(kOutput, {first, kEnd}), Not(HasSubstr("#")));
+  }
+  void expect_all_lost() {
+    EXPECT_TRUE(log(kOutput).lost.covers({0, kEnd})) << log(kOutput).lost.to_string();
+    EXPECT_THAT(status().problems,
+                Contains(HasSubstr("`tidelock replay --run pair --from 0 --to 2032 --name pair-0`")));
+    expect_nothing_replaced();
   }
 };
 
-struct OneOddRound : PluginsOutput, testing::WithParamInterface<Round> {};
-
-TEST_P(OneOddRound, IsCaughtByItsRecord) {
-  observe(3);
-  stop();
-  differ_in(GetParam());
-  erase_output(false);
-  expect_caught(GetParam());
-  EXPECT_TRUE(log(kOutput).lost.covers({GetParam(), kEnd}));
+TEST_F(PluginsOutput, AmongFiveItIsSavedOnThreeMachinesOfFour) {
+  observe(5);
+  EXPECT_EQ(log(kOutput).tail.ensemble.code, (Code{1, 3, 4}));
 }
 
-INSTANTIATE_TEST_SUITE_P(PluginsOutput, OneOddRound, testing::Values(0, 1000, PluginsOutput::kEnd - 1));
-
-TEST_F(PluginsOutput, WithNoRecordItMustComeOutTheSameTwice) {
-  observe(3);
-  stop();
-  keep_differing_in(1900);
-  erase_output(true);
-  expect_caught(1900);
-}
-
-TEST_F(PluginsOutput, ATrialEndsWhereItsInputIsLost) {
-  observe(3);
-  const RunId run = cluster.plan().run;
-  cut_all_power();
-  for (SimMachine& each : cluster.machines()) {
-    Drive::Image image = each.computer().drive().snapshot();
-    image.at(LogFileName{kFeed, 0, 0}.path(run))[300 * RecordFormat(run, kFeed, 0, kFrameBytes).record_bytes()] ^= 1;
-    std::erase_if(image, [&](const auto& file) { return file.first.starts_with(StretchStore::folder(run) + "/1-"); });
-    each.computer().drive().restore(image);
+TEST_F(PluginsOutput, ItOutlastsAnyTwoDisksAmongFive) {
+  observe(5);
+  for (const std::size_t place : {0, 1}) {
+    member(kOutput, place).computer().cut_power();
+    member(kOutput, place).computer().drive().restore({});
   }
-  erase_output(false);
-  EXPECT_TRUE(read(kOutput, {0, 300}) == saved.substr(0, 300 * kFrameBytes));
-  EXPECT_TRUE(read(kOutput, {600, kEnd}) == saved.substr(600 * kFrameBytes))
-      << testing::PrintToString(status().problems);
-}
-
-struct SoundPlugin : PluginsOutput, testing::WithParamInterface<bool> {};
-
-TEST_P(SoundPlugin, ErasedOutputComesBack) {
-  observe(3);
-  if (GetParam()) stop();
-  erase_output(false);
-  expect_mended();
-}
-
-TEST_P(SoundPlugin, ErasedOutputComesBackWithoutRecords) {
-  observe(3);
-  if (GetParam()) stop();
-  erase_output(true);
-  expect_mended();
-}
-
-TEST_P(SoundPlugin, OutputDoesNotWaitForHoldersThatAreAway) {
-  observe(7);
-  if (GetParam()) stop();
-  switch_holders_off();
-  expect_mended();
-}
-
-TEST_P(SoundPlugin, NorDoesItIfItsNodeHasMoved) {
-  observe(7);
-  move_the_node();
-  if (GetParam()) stop();
-  switch_holders_off();
-  expect_mended();
-}
-
-INSTANTIATE_TEST_SUITE_P(PluginsOutputStopped, SoundPlugin, testing::Bool());
-
-TEST_F(PluginsOutput, HoldersThatReturnStillHaveWhatWasSaved) {
-  observe(7);
-  stop();
-  differ_in(1000);
-  switch_holders_off();
-  expect_caught(1000);
-  start_all();
   world.run_for(10s);
-  EXPECT_TRUE(read(kOutput).starts_with(saved));
+  trickle({2000, 2100});
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '.'));
+  EXPECT_THAT(status().problems, IsEmpty());
 }
 
-TEST_F(PluginsOutput, ItWaitsForHoldersIfTheRecordsAreAwayToo) {
-  observe(9);
-  stop();
-  differ_in(1000);
-  for (SimMachine& each : cluster.machines()) {
-    if (log(kOutput).is_held_by(cluster.plan().find_machine(each.computer().name()))) continue;
-    each.computer().drive().fail_reads(".rec");
-    each.computer().cut_power();
-    each.start();
-  }
-  switch_holders_off();
-  EXPECT_THAT(read(kOutput), Not(HasSubstr("#")));
-  start_all();
-  world.run_for(10s);
-  expect_mended();
-}
-
-// The stage agrees with itself from then on, as one does whose bytes depend on its machine.
-struct OddRoundOfTheLastStretch : OneOddRound {};
-
-TEST_P(OddRoundOfTheLastStretch, IsCaughtThoughItsNodeAndHoldersAreWiped) {
+TEST_F(PluginsOutput, ItGoesOnAfterAPowerCut) {
   observe(7);
-  differ_in(GetParam());
-  for (const Holder& holder : Segment(log(kOutput).segment_of(0)).holders) {
-    machine(holder.machine).computer().cut_power();
-    machine(holder.machine).computer().drive().restore({});
-  }
-  start_all();
-  world.run_for(15s);
-  expect_caught(GetParam());
-}
-
-TEST_P(OddRoundOfTheLastStretch, IsCaughtThoughItsNodeHasMoved) {
-  observe(7);
-  move_the_node();
-  stop();
-  differ_in(GetParam());
-  erase_output(false);
-  expect_caught(GetParam());
-}
-
-INSTANTIATE_TEST_SUITE_P(PluginsOutput, OddRoundOfTheLastStretch, testing::Values(1850, PluginsOutput::kEnd - 1));
-
-TEST_F(PluginsOutput, RoundsSavedUnseenAreComparedWithTheFirstTime) {
-  save_unseen();
-  differ_in(kEnd + 5);
-  switch_holders_off();
-  EXPECT_THAT(read(kOutput, {kEnd, kEnd + 10}), Not(HasSubstr("#")));
-  expect_caught(kEnd + 5);
-}
-
-// The run goes on, and passes those rounds on its way. What it makes of them then must not vouch for a later replay.
-TEST_F(PluginsOutput, OnlyRoundsWithNoFingerprintWaitForTheirHolders) {
-  observe(9);
-  const std::vector<Holder> holders = log(kOutput).segment_of(0).holders;
-  differ_in(kEnd - 1);
   cut_all_power();
-  start_all();
-  for (const Holder& holder : holders) machine(holder.machine).computer().cut_power();
-  world.run_for(20s);
-  trickle({2000, 3000});
-  SimMachine& other = member(kOutput, 2);
-  other.computer().cut_power();
-  world.run_for(2s);
-  other.start();
-  world.run_for(20s);
-  EXPECT_TRUE(read(kOutput, {0, 1824}) == saved.substr(0, 1824 * kFrameBytes));
-  EXPECT_THAT(read(kOutput, {kEnd - 1, kEnd}), Not(HasSubstr("#")));
+  bring_all_back();
+  trickle({2000, 2100});
+  EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '.'));
+}
+
+struct WithRecordsOrNot : PluginsOutput, testing::WithParamInterface<bool> {};
+
+TEST_P(WithRecordsOrNot, ErasedOutputIsNamedWithTheReplayThatMakesIt) {
+  observe(3);
+  stop();
+  change_the_stage();
+  erase_output(GetParam());
+  expect_all_lost();
+}
+
+TEST_P(WithRecordsOrNot, ErasedOutputOfALiveRunWaitsForTheOperator) {
+  observe(3);
+  ASSERT_EQ(status().logs[kOutput].committed, kEnd);
+  change_the_stage();
+  erase_output(GetParam());
+  expect_closed();
+  expect_nothing_replaced();
+  accept_loss();
+  expect_all_lost();
+  trickle({2000, 2100});
+  EXPECT_EQ(read(kOutput, {kEnd, kEnd + 100}), std::string(100 * kFrameBytes, '#'));
+}
+
+INSTANTIATE_TEST_SUITE_P(PluginsOutput, WithRecordsOrNot, testing::Bool());
+
+struct StoppedOrNot : WithRecordsOrNot {};
+
+TEST_P(StoppedOrNot, ItWaitsForHoldersThatAreAway) {
+  observe(9);
+  if (GetParam()) stop();
+  change_the_stage();
+  switch_holders_off();
+  expect_nothing_replaced();
+  EXPECT_THAT(status().problems, Contains(HasSubstr("output out has no copy of rounds 0 to 2031 on any machine")));
   const Generation generation = cluster.plan().generation;
   world.run_for(20s);
   EXPECT_EQ(cluster.plan().generation, generation);
-  start_all();
-  world.run_for(10s);
-  EXPECT_TRUE(read(kOutput).starts_with(saved));
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput, {0, kEnd}) == saved);
 }
 
-TEST_F(PluginsOutput, TheLastRoundsOfAnAbandonedTailAreCheckedToo) {
+INSTANTIATE_TEST_SUITE_P(PluginsOutput, StoppedOrNot, testing::Bool());
+
+TEST_F(PluginsOutput, TheFeedIsLoggedWhileItWaits) {
+  observe(9);
+  switch_holders_off();
+  expect_closed();
+  trickle({2000, 2100});
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '.'));
+}
+
+TEST_F(PluginsOutput, RoundsThatWereSavedUnseenReturnWithTheirDisks) {
   save_unseen();
-  keep_differing_in(kEnd + 5);
+  change_the_stage();
   switch_holders_off();
   EXPECT_THAT(read(kOutput, {kEnd, kEnd + 10}), Not(HasSubstr("#")));
-  expect_caught(kEnd + 5);
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput, {0, kEnd + 10}) == std::string((kEnd + 10) * kFrameBytes, '.'));
 }
 
-TEST_F(PluginsOutput, WhatAnAbandonedTailHadSavedReturnsWithItsDisks) {
-  save_unseen();
-  keep_differing_in(kEnd);
-  switch_holders_off();
-  expect_caught(kEnd);
-  for (SimMachine& each : cluster.machines()) each.computer().sickness = {};
-  start_all();
-  world.run_for(10s);
-  EXPECT_EQ(read(kOutput, {0, kEnd + 10}), std::string((kEnd + 10) * kFrameBytes, '.'));
+TEST_F(PluginsOutput, EmptyDisksDoNotReplaceWhatAnAbsentHolderHas) {
+  observe(3);
+  change_the_stage();
+  cut_all_power();
+  for (const std::size_t place : {0, 1}) {
+    member(kOutput, place).computer().drive().restore({});
+    member(kOutput, place).start();
+  }
+  world.run_for(20s);
+  expect_nothing_replaced();
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput, {0, kEnd}) == saved);
+}
+
+TEST_F(PluginsOutput, RecordsThatAnEarlierReleaseLeftOfPartsOfStretchesAreRemoved) {
+  observe(3);
+  const RunId run = cluster.plan().run;
+  cut_all_power();
+  Computer& computer = member(kOutput, 0).computer();
+  const auto records = [&] {
+    return std::ranges::count_if(computer.drive().paths(),
+                                 [](const std::string& path) { return path.ends_with(".rec"); });
+  };
+  const auto before = records();
+  Process& writer = computer.spawn("an earlier release");
+  auto& store = writer.emplace<StretchStore>(writer.loop(), writer.disk(), run, [] {});
+  world.run_for(1s);
+  const std::vector<std::uint32_t> fingerprints(100);
+  store.add({make_record(kEndOfRecords + (StretchId{7} << 20) + 5, kMixer, begin_record({1800, 1900}, fingerprints))});
+  world.run_for(1s);
+  writer.kill();
+  ASSERT_EQ(records(), before + 1);
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput) == saved);
+  EXPECT_THAT(status().problems, IsEmpty());
+  EXPECT_EQ(records(), before);
 }
 
 }  // namespace

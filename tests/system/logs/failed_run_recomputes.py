@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/promises.md: if all copies of saved rounds "are damaged, erased or away, the rounds are computed again from the logged input, also in a run that has ended".
 
-A stage crashes in round 3000, so the run fails, with nearly 3000 rounds saved. One of those, round 100, is then damaged in every copy. Its input is there, and the stage computes it
+A plugin crashes in round 3000, so the run fails, with some 3000 rounds saved by the built-in stage before it. One of those, round 100, is then damaged in every copy. Its input is there, and the stage computes it
 without fault. Yet it is never computed again: status calls it lost, and `read` stops there. With `stopped` the run is stopped before the crash, and the round comes back.
 
 Recomputation::steer (coordinator/nodes/recomputation.cpp) sets can_rewind to false for any run that has failed, wherever and why ever it failed."""
@@ -26,7 +26,7 @@ TIDELOCK_PLUGIN({.name = "copy", .make = tidelock::make<Copy>})'''
 stopped = sys.argv[1:] == ["stopped"]
 with Lab() as c:
     need(sp.run(["c++", "-std=c++20", "-shared", "-fPIC", "-Iinclude", "-xc++", "-", "-o", c.root / "copy.so"], input=STAGE.encode()).returncode == 0, "c++")
-    c.graph.write_text('plugins = ["copy.so"]\n' + GRAPH.replace('"mix"\nparams = { seed = 1 }', '"copy"'))
+    c.graph.write_text('plugins = ["copy.so"]\n' + GRAPH + '[[node]]\nname = "own"\nstage = "copy"\n[[link]]\nfrom = "sum"\nto = "own"\n[[output]]\nname = "side"\nfrom = "own"\n')
     c.cluster(3); r = c("submit", c.graph, "--machines", 3); need(r.returncode == 0, r.stderr)
     data = os.urandom(4000 * F); feed(c, data[:2000 * F], 0); need(until(lambda: c.saved() >= 2000, 60), "not saved")
     need(c("stop").returncode == 0, "stop") if stopped else feed(c, data[2000 * F:], 2000)

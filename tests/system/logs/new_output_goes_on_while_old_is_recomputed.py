@@ -2,7 +2,7 @@
 """checker/promises/PROMISES.md, B15: other data may be recomputed, so the system carries on without it instead of waiting.
 
 Every copy of an output's first rounds is lost, and they are computed again. Meanwhile no new round is, though its input and the latest checkpoint are there.
-The stage is slow for as long as a file exists, and then only in its first rounds, so that the replay lasts."""
+The stage after it is slow for as long as a file exists, and then only in its first rounds, so that the replay lasts."""
 # Bug: 795
 import sys
 sys.dont_write_bytecode = True
@@ -22,7 +22,7 @@ TIDELOCK_PLUGIN({.name = "slow", .inputs = {1, 1}, .ports = {1}, .make = tideloc
 """
 with Lab() as c:
     need(sp.run(["c++", "-std=c++20", "-shared", "-fPIC", "-Iinclude", "-xc++", "-", "-o", c.root / "slow.so"], input=(STAGE % (c.root / "slow")).encode()).returncode == 0, "c++")
-    c.graph.write_text('plugins = ["slow.so"]\n' + GRAPH.replace('"mix"\nparams = { seed = 1 }', '"slow"'))
+    c.graph.write_text('plugins = ["slow.so"]\n' + GRAPH + '[[node]]\nname = "own"\nstage = "slow"\n[[link]]\nfrom = "sum"\nto = "own"\n[[output]]\nname = "side"\nfrom = "own"\n')
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rounds", 2000).returncode == 0, "submit"); feed(c, os.urandom(2000 * F), 0)
     need(until(lambda: (x := c.status()) and x["state"] == "done" and not x["problems"], 60), "not done")
     power_off(c, c.machines); (c.root / "slow").touch()

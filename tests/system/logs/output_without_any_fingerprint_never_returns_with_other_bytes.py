@@ -5,7 +5,6 @@ A stage's bytes depend on its agent. Its run ends. Every copy of the output is e
 
 Right: no read gives other bytes. Seen: they come out the same twice, and are believed. With --control it is sound."""
 # Bug: 1460
-# Open: always
 import subprocess
 import sys
 

@@ -7,7 +7,6 @@ while, with a sound copy. The others come back with empty disks.
 Right: no read gives other bytes. Seen: the saved rounds have other bytes, also once that machine is back, and the run
 goes on. With --control the power goes within the first stretch."""
 # Bug: 2203
-# Open: always
 import shutil
 import subprocess
 import sys

@@ -2,7 +2,7 @@
 """docs/promises.md: a saved round "is never lost or changed", and machines that are merely away cost no round.
 
 A stage's first frame is a header that names its machine. That machine restarts within the first stretch, so the node's
-record of it lacks the beginning. The run ends. Of seven machines, the three with round 0 are off for some seconds.
+record of it lacks the beginning. The run ends. Of seven machines, the four with round 0 are off for some seconds.
 
 Right: no read gives other bytes. Seen: round 0 is replaced, for good, under a clean status. With --control the machine
 does not restart."""
@@ -46,14 +46,14 @@ with Lab() as c:
         need(until(lambda: (x := c.status()) and x["nodes"][0]["machine"] != machine), "the node did not move")
         goal = c.saved() + 100
         need(until(lambda: c.saved() > goal), "the run did not go on")
-        need(until(lambda: len(holders_of_round_0(c) - {machine}) == 3, 60), "its copy was not replaced")
+        need(until(lambda: len(holders_of_round_0(c) - {machine}) == 4, 60), "its copy was not replaced")
         c.start(machine)
         need(until(c.healthy, 60), "it did not return")
     need(c(*submit, "--rate", "max").returncode == 0, "hurry")
     need(until(lambda: (x := c.status()) and x["state"] == "done" and not x["problems"], 60), "the run did not end")
     saved = c("read", "out").stdout
     need(len(saved) == 4 * ROUNDS, "the first read")
-    need(until(lambda: len(holders_of_round_0(c)) == 3, 60), "round 0 has a fourth copy")
+    need(until(lambda: len(holders_of_round_0(c)) == 4, 60), "round 0 has a fifth copy")
     holders = holders_of_round_0(c)
 
     reads = []
