@@ -28,9 +28,11 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Whose time it is](recovery/whose-time-it-is.md)
 - [An output does not wait for its machines](recovery/outputs-catch-up.md), which replaced [Saved output waits for its witness](recovery/saved-output-waits.md)
 - [Lost output is computed again, into its old segment](recovery/computing-output-again.md)
+- [A plugin's output is only copied](recovery/a-plugins-output-is-only-copied.md)
 - [The feeds outlive the graph](recovery/feeds-outlive-the-graph.md)
 - [Room for the next checkpoint is reserved](recovery/room-is-reserved.md)
 - [One account of each disk's room](recovery/one-account-of-room.md)
+- [Room is promised at submission](recovery/room-is-promised.md)
 - [What a run needs, and where it has been seen](recovery/what-a-run-needs.md)
 - [Sealing without a pause](recovery/sealing-without-a-pause.md)
 - [Ways in which status misled](recovery/counts-that-went-back.md)

@@ -72,7 +72,9 @@ BUGS = {
     "credit on arrival, not on reading": (
         "link/trunk.cpp", "end.told = end.ring.read();", "end.told = end.ring.written();"),
     "trim too early": (
-        "coordinator/checkpoints/trimmer.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
+        "coordinator/checkpoints/trimmer.cpp", "round_now(plan, node), cuts_.needed_from(part)}", "round_now(plan, node)}"),
+    "let a plugin's output catch up": (
+        "coordinator/runs/run_steering.cpp", "return complete && !tail.recovered ?", "return !tail.recovered ?"),
     "rewind to a cut whose output is unsaved": (
         "coordinator/checkpoints/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
     "call a cut safe with one copy": (
@@ -250,7 +252,7 @@ GUESTS_BUGS = {
     "a guest has a schedule of its own": (
         "coordinator/runs/guests.cpp", "plan.origin_unix_ns = host.origin_unix_ns;", ""),
     "nothing bounds a guest's abandoned output": (
-        "coordinator/runs/run_steering.cpp", "schedule_age, ties.host);", "schedule_age, nullptr);"),
+        "coordinator/runs/run_steering.cpp", "? ties.host : nullptr);", "? nullptr : nullptr);"),
     "a guest's stages start where its outputs do": (
         "cluster/plan.cpp", "return options.late_start().cut;", "return options.late_start().from;"),
     "a guest holds its host's rounds": (

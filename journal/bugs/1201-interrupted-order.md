@@ -22,3 +22,5 @@ A `drain` or its undoing that finds nothing to do has no plan to change, and is 
 **Tests.** `tests/sim/runs/late_orders_test.cpp`, and the cases `interrupted` of `tests/system/failover/late_copy_of_an_order_spares_the_next.py`.
 
 **Found by** a tester of the known issues, from the cost that bug 764 recorded.
+
+**Since then.** Every `drain`, `forget` and undoing changes the plan of the latest run, and waits until the disks have that. The test is `DrainNoMachineThatWasPutInServiceBeforeEtcdWasLost`.

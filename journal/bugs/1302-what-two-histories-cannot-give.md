@@ -21,3 +21,6 @@ move the doubt to that mark. The bytes are the sender's own, and a restart keeps
 
 **Output that another history has trimmed may be made again,** if a pin keeps the shorter of the two. That is what the pin asked for, and the bytes are right
 (`Wings.OutputThatIsMadeAgainAfterAnotherHistoryHasTrimmedItHasTheSameBytes`).
+
+**Since then.** `read --dir` prints a feed only as far as a quorum of the folders has it. If some have more, it names those rounds and exits 1, so it neither hides them nor passes them for acknowledged.
+An output is read as before, since its later rounds come from acknowledged input. `stopped_folder_with_an_old_disk_reads_whole.py` checks both the refusal and that a restart gives the rounds.

@@ -44,3 +44,5 @@ The comparison that `settle_known_rounds` skips changes no saved round, and is a
 **Tests.** In `tests/system/logs`, `recomputation_changes_no_saved_round.py` and `sound_plugins_output_does_not_wait_for_its_holders.py`; and `tests/sim/logs/plugins_output_test.cpp`.
 
 **Found by** a tester of the core.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

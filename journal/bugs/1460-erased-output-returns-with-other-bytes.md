@@ -44,3 +44,5 @@ The plugins' nodes count a restart at each of those rewinds. The wire has a fiel
 **Tests.** `tests/system/logs/erased_output_never_returns_with_other_bytes.py`, `fingerprints_outlast_the_outputs_disks.py` beside it, and `tests/sim/logs/plugins_output_test.cpp`.
 
 **Found by** a tester of the core, as a case of bug 1400.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

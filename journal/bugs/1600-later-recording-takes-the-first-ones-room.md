@@ -15,3 +15,5 @@
 **Test.** `tests/system/disks/later_recording_leaves_the_first_its_room.py`, and `SmallDisks.ALaterRecordingLeavesTheFirstItsRoom`.
 
 **Found by** a tester of the core.
+
+**Ended by a rule.** [Room is promised at submission](../recovery/room-is-promised.md), so this submission is now refused. The test is in `tests/sim/logs/promised_room_test.cpp`.

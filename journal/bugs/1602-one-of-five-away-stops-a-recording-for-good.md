@@ -17,3 +17,5 @@ Four shards with all four as the quorum would take no more room than usual, and 
 **Test.** `tests/system/disks/recording_goes_on_after_one_of_five_was_away.py`.
 
 **Found by** a tester of the core.
+
+**Ended by a rule.** [Room is promised at submission](../recovery/room-is-promised.md), so this submission is now refused. The test is in `tests/sim/logs/promised_room_test.cpp`.

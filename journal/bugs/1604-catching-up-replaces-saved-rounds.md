@@ -17,3 +17,5 @@ If some rounds passed the check before one differed, the new epoch has those. Th
 **Tests.** `tests/system/logs/catching_up_changes_no_saved_round.py`, and the two of abandoned tails in `tests/sim/logs/plugins_output_test.cpp`.
 
 **Found by** a tester of the core.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

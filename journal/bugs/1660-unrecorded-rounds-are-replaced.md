@@ -13,3 +13,5 @@ A stage's first frame names its machine. That machine restarts within the first 
 **Test.** `tests/system/logs/unrecorded_rounds_wait_for_their_holders.py`.
 
 **Found by** a tester of the fixes.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

@@ -13,3 +13,5 @@ A recording with `--retain` has a sound plugin, and a pin that trimming has pass
 **Test.** `tests/system/logs/trial_ends_at_the_edge_of_a_pin.py`.
 
 **Found by** a tester of the fixes.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

@@ -13,3 +13,5 @@
 **Test.** `tests/system/logs/pin_keeps_no_output_that_cannot_be_made_again.py`.
 
 **Found by** a tester of the core.
+
+**The rest.** Input is now trimmed only up to the kept checkpoint before the oldest retained output ([why, and where not](../recovery/room-is-promised.md#input-is-kept-for-the-oldest-output)). The test is `RetainedOutput`, in `tests/sim/logs/promised_room_test.cpp`.

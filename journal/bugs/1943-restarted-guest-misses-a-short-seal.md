@@ -25,3 +25,7 @@ So the guest now notes, at each forced seal, which epochs of its outputs are ove
 **Tests.** In `tests/system/recovery`, `restarted_guest_notices_a_short_seal.py` and `absent_guest_notices_a_short_seal.py`.
 
 **Found by** a tester of the operator's tools.
+
+**What was left.** A guest whose output's machines were all away had abandoned that tail, and the host's guessed end then passed for a ceiling on it. So the guest went on with the new input.
+Such an output now stays closed, as a plugin's does, and keeps its ceiling (`outputs_past_forced_ends`). When the machines return, the guest fails if they have rounds from input that is gone, and goes on otherwise.
+To fail it at the seal was not chosen, for the reason in the table: `WhoseForcedSealIsUndoneKeepsItsGuest` is the same night, until other input is fed. The tests are `AGuestWhoseMachinesMissAForcedSeal`, in `tests/sim/recovery/guests_histories_test.cpp`.

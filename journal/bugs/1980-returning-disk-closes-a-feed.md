@@ -11,7 +11,9 @@ That guess is no more final than the first, so the next disk is heard too. After
 
 **Cost.** A field at the end of a tail's record. The run pauses for a second or two. If it is fed before a second disk brings yet more, those rounds become a fork.
 
-**Not traced.** In the simulator, a power cut just after the feed had closed, and before the disk's plan was taken in, left its rounds as a fork, though nothing had been fed. The feed was open.
+**A second cause.** A power cut just after the feed had closed, and before the disk's plan was taken in, left its rounds as a fork, though nothing had been fed. A sweep of the cut's moment showed it only within the first 5 ms.
+The recovery waited for the new tail's seal, which after a power cut waits for the evidence of every machine that is up. That included the returning one, which is behind until its plan has been taken in. After 10 s the recovery gave up, and forked.
+It had allowed for that only if the machine was a member of the tail. Now it waits for no seal that the members' processes cannot vouch for. The test is `APowerCutAsADiskReturns`.
 
 **Test.** `NeedNotBeOrderedAgainIfOnlyOneDiskReturns` and the next, in `tests/sim/recovery/guessed_ends_test.cpp`.
 

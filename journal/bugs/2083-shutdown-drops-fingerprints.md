@@ -16,3 +16,5 @@ The nodes stop in the same turn, or they would save rounds whose fingerprints co
 **Test.** `tests/system/logs/fingerprints_outlast_an_orderly_shutdown.py`.
 
 **Found by** a tester of the core's fixes.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

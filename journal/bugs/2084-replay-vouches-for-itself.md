@@ -14,3 +14,5 @@
 **Test.** `tests/system/logs/replay_does_not_vouch_for_itself_while_a_holder_is_away.py`.
 
 **Found by** a tester of the core's fixes.
+
+**Ended by a rule.** [A plugin's output is only copied](../recovery/a-plugins-output-is-only-copied.md) deleted the mechanism above, and with it all that was still open here. The tests are now `tests/sim/logs/plugins_output_test.cpp` and `tests/system/logs/plugins_lost_output_is_replayed_under_a_new_name.py`.

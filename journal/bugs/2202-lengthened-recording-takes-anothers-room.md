@@ -13,3 +13,5 @@
 **Test.** `tests/system/disks/lengthened_recording_leaves_another_its_room.py`.
 
 **Found by** a tester of the core.
+
+**Ended by a rule.** [Room is promised at submission](../recovery/room-is-promised.md), so this submission is now refused. The test is in `tests/sim/logs/promised_room_test.cpp`.

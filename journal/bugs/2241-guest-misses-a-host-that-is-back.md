@@ -8,7 +8,10 @@ The guest's audit and export say that the host has been deleted. Pinned output t
 **Cause.** A run that outlives its deletion returns as a fork, with a new id. The guest knows only the old id, which is the tombstone's.
 Likewise the pin on a host stays for good if it is the guest that returns so.
 
-**Fix.** None yet; it is open. A new guest of the same graph and `--from` should give the bytes while the host has all the input.
+**Fix.** A guest whose host is deleted takes the run of the same family and name for its host (`Recovery::follow_returned_hosts`). It does so only if its outputs were last written in a term that this run has seen,
+since a guest that went on in the other history may have read other input. To keep the old id for the run was not chosen: every disk that has the tombstone deletes that id's folder.
+
+**Not changed.** If it is the guest that returns so, its pin on the host stays until the operator unpins it there. That keeps rounds, and loses none.
 
 **Test.** `tests/system/recovery/guest_finds_a_host_that_outlived_its_deletion.py`.
 

@@ -32,6 +32,7 @@ void Outages::end_all() {
   calm_weather();
   raging_ = false;
   storm_.renew();
+  if (std::exchange(full_disks_, 0) > 0) room_returned_at_ = world_.now();
   world_.fabric().heal_all();
   world_.etcd().heal_all();
   for (Computer& computer : world_.computers()) {
@@ -250,7 +251,10 @@ std::string Outages::fill_disk() {
   Computer& computer = victim().computer();
   computer.drive().set_capacity(random_.chance(0.5) ? 0
                                                     : computer.drive().used_bytes() + random_.any_scale(1, 8 * kKiB));
-  in_a_while([&computer] {
+  ++full_disks_;
+  in_a_while([this, &computer] {
+    --full_disks_;
+    room_returned_at_ = world_.now();
     spdlog::warn("ROOM on {}", computer.name());
     computer.drive().set_capacity(Drive::kAmpleBytes);
   });

@@ -28,6 +28,7 @@ class Outages {
   std::string stop_etcd();
   std::string cut_from_etcd();
   std::string fill_disk();
+  bool has_filled_a_disk_since(Time time) const { return full_disks_ > 0 || room_returned_at_ >= time; }
   std::string fail_sync();
 
   SimMachine& victim();
@@ -57,6 +58,8 @@ class Outages {
   std::vector<Computer*> client_computers_;
   Duration longest_fault_;
   bool raging_ = true;
+  int full_disks_ = 0;
+  Time room_returned_at_ = -kNever;
   std::map<const Computer*, Duration> clock_errors_;
   Duration most_ahead_{};
   Duration most_behind_{};

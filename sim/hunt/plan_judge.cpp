@@ -33,6 +33,8 @@ void PlanJudge::judge_catching_up(LogId log, const LogLayout& before) const {
     return plan().machines[then.machine].up && plan().member(then.machine) == then;
   };
   for (const Abandoned& old : layout.abandoned) {
+    check(!layout.is_from_plugin || old.ceiling <= layout.tail.first, "never-lost",
+          "{} is a plugin's, and was abandoned", layout.title());
     const bool is_new = std::ranges::count(before.abandoned, old.epoch, &Abandoned::epoch) == 0;
     const auto& [members, code] = old.ensemble;
     const bool can_vouch = remembers(members[0]) || std::ranges::count_if(members, remembers) > code.n - code.w;

@@ -153,7 +153,10 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     spdlog::warn("SUBMITTED {} as {:x}: {}", name, answer.status.run, answer.refusal);
     submission.answered_at = world_.now();
     submission.run = answer.status.run;
-    if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
+    const bool lacks_room = answer.refusal.find("does not fit the disks") != std::string::npos;
+    constexpr Duration kOldestReport = 5s;
+    check(!lacks_room || outages_.has_filled_a_disk_since(asked_at - kOldestReport), "refusal", "{}", answer.refusal);
+    if (sound && !lacks_room && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
       const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos &&
                              (may_be_barred(*holder) || was_disk_awaited || is_disk_awaited());

@@ -119,7 +119,7 @@ void Agent::on_new_map(bool afresh) {
     coordinator_.reset();
   } else if (!coordinator_) {
     coordinator_ = std::make_unique<Coordinator>(context_.loop, context_.network, store_, follower_, graphs_,
-                                                 session_->deposed(), config_.holds_trims);
+                                                 context_.log_tuning, session_->deposed(), config_.holds_trims);
   }
   graphs_.follow(map());
   follow_runs();

@@ -113,6 +113,27 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   return ties;
 }
 
+std::string ClusterState::why_it_has_no_room(Recording recording, const ClusterMap& map) const {
+  const RunReports reports(detector, map, 0);
+  if (reports.alive() < recording.options->machines || reports.workers() < 2) return {};
+  const bool is_starting = recording.plan != nullptr && recording.plan->state == RunState::starting;
+  std::vector<Recording> others;
+  for (const auto& [run, plan] : map.runs) {
+    const RunSteering* steering = find(run) != nullptr ? find(run)->steering() : nullptr;
+    if (steering == nullptr) continue;
+    if (recording.plan != nullptr && recording.plan->run == run) {
+      recording.progress = &steering->progress();
+      continue;
+    }
+    const bool is_later = is_starting && !plan.has_started() && plan.under_way_since > recording.plan->under_way_since;
+    if (!plan.under_way() || is_later) continue;
+    const auto is_needed = [](const RoomClaim& claim) { return claim.needed_bytes > 0; };
+    others.push_back({plan.name, &steering->graph(), &plan.options, &plan, &steering->progress(),
+                      std::ranges::any_of(find(run)->claims(), is_needed)});
+  }
+  return Admission(reports, file_bytes).why_refused(recording, std::move(others));
+}
+
 std::vector<RunNeeds> ClusterState::needs(const ClusterMap& map) const {
   std::vector<RunNeeds> all;
   const auto add_unlisted = [&](Need::Kind kind) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/recovery/recovery.hpp"
+#include "coordinator/runs/admission.hpp"
 #include "coordinator/runs/maintenance.hpp"
 #include "coordinator/runs/needs.hpp"
 #include "coordinator/runs/order_book.hpp"
@@ -10,8 +11,10 @@
 namespace tidelock {
 
 struct ClusterState {
-  ClusterState(Loop& loop, Network& network, Store& store, const ClusterMap& map, Incarnation presumed_dead)
+  ClusterState(Loop& loop, Network& network, Store& store, const ClusterMap& map, Incarnation presumed_dead,
+               std::size_t file_bytes)
       : store(store),
+        file_bytes(file_bytes),
         detector(loop, map, presumed_dead),
         history(loop, store),
         index(loop, store),
@@ -19,6 +22,7 @@ struct ClusterState {
         recovery(loop, network, store, index, working_set, detector) {}
 
   Store& store;
+  std::size_t file_bytes;  // Of a log.
   FailureDetector detector;
   EventHistory history;
   RunIndex index;
@@ -30,6 +34,8 @@ struct ClusterState {
   OpenRun* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
   const OpenRun* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
   Ties ties_of(const Plan& plan, const ClusterMap& map) const;
+  // Empty if it fits beside the recordings that came before it, or if its machines have yet to come.
+  std::string why_it_has_no_room(Recording recording, const ClusterMap& map) const;
   // Of every run, open or closed, and first of those that cannot even be listed.
   std::vector<RunNeeds> needs(const ClusterMap& map) const;
   // If it is drained, and nothing relies on it. `drain` returns only once etcd has that, so that its answer stays true

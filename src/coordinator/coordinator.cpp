@@ -20,14 +20,14 @@ constexpr std::size_t kFewLinks = 8192;  // To encode a status of more would hol
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-                         Incarnation presumed_dead, std::function<bool()> holds_trims)
+                         const LogTuning& tuning, Incarnation presumed_dead, std::function<bool()> holds_trims)
     : loop_(loop),
       network_(network),
       store_(store),
       holder_(holder),
       graphs_(graphs),
       self_(map().coordinator.incarnation),
-      state_(loop, network, store, map(), presumed_dead),
+      state_(loop, network, store, map(), presumed_dead, tuning.file_bytes),
       patches_({map().history.now(), holder.encoded()}),
       expected_(map().history.now()),
       store_heard_at_(loop.now()),
@@ -222,6 +222,9 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     const Plan& plan = map().runs.at(id);
     Ties ties = state_.ties_of(plan, next);
     ties.may_trim = !holds_trims_;
+    ties.is_out_of_room = run.limits().are_near;
+    if (plan.state == RunState::starting && run.steering() != nullptr)
+      ties.lack_of_room = state_.why_it_has_no_room({plan.name, &run.steering()->graph(), &plan.options, &plan}, next);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
               state_.detector.calling_roll(), ties, claims);
     add_claims(claims.earlier, run.claims());

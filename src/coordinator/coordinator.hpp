@@ -13,7 +13,7 @@ namespace tidelock {
 class Coordinator {
  public:
   Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-              Incarnation presumed_dead, std::function<bool()> holds_trims = {});
+              const LogTuning& tuning, Incarnation presumed_dead, std::function<bool()> holds_trims = {});
   ~Coordinator();
 
   void on_new_map();

@@ -262,6 +262,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
     if (const auto held_up = vet_lenders(next, false)) return *held_up;
     look_for_graph();
     if (!has_seen_graph_) return {};
+    if (const auto held_up = vet_room(nullptr, next)) return *held_up;
     next.needed_graphs.push_back(request_.graph);
     return refused_if(submit(request_, 0, next, loop_.unix_time()));
   }
@@ -284,6 +285,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_lenders(next, true)) return *held_up;
+  if (const auto held_up = plan->meaning == request_.meaning ? vet_room(plan, next) : std::nullopt) return *held_up;
   if (OpenRun* run = state_.find(named);
       run != nullptr && plan->has_started() && begins_a_schedule(request_, next.runs.at(named))) {
     const auto may_need_it = [](const LogLayout& log) {
@@ -312,6 +314,29 @@ std::optional<Outcome> RequestHandler::vet_lenders(const ClusterMap& next, bool 
                                   ? why_guest_is_refused(options, next.runs.at(options.guest->host), is_resumed)
                                   : why_rerun_is_refused(*options.rerun, request_.meaning, next);
   return refusal.empty() ? std::nullopt : std::optional(refused_if(refusal));
+}
+
+// Nothing if it may be submitted. A run keeps its promise for as long as it asks to keep no more, and one that is
+// waiting for its machines is judged when they have come.
+std::optional<Outcome> RequestHandler::vet_room(const Plan* plan, const ClusterMap& next) {
+  const RunOptions& options = request_.options;
+  const RunSteering* steering =
+      plan != nullptr && state_.find(plan->run) != nullptr ? state_.find(plan->run)->steering() : nullptr;
+  if (plan != nullptr && plan->failed() && plan->has_started() && plan->options.retain != kForever) {
+    if (steering == nullptr) return Outcome{};
+    if (std::string reason = why_it_cannot_resume(*plan, steering->graph(), steering->progress(), steering->cuts());
+        !reason.empty())
+      return refused_if(std::move(reason));
+  }
+  const auto kept_by = [](const RunOptions& each) { return std::min(each.rounds, each.retain); };
+  if (!asks_for_room(options) || (plan != nullptr && kept_by(options) <= kept_by(plan->options))) return std::nullopt;
+  if (plan == nullptr && !graph_) graph_ = std::make_unique<GraphCache>(loop_, state_.store, [this] { on_news(); });
+  const Graph* graph = plan == nullptr       ? graph_->get(request_.graph).get()
+                       : steering != nullptr ? &steering->graph()
+                                             : nullptr;
+  if (graph == nullptr || state_.detector.calling_roll()) return Outcome{};
+  std::string reason = state_.why_it_has_no_room({request_.name, graph, &options, plan}, next);
+  return reason.empty() ? std::nullopt : std::optional(refused_if(std::move(reason)));
 }
 
 // It has the run opened. One that is gone for good is not waited for.
@@ -394,8 +419,18 @@ Outcome RequestHandler::apply_standing(const ClusterMap& map, Proposal& next) {
   // A machine that is up with another disk stays in service, and what is forgotten is the disk that it had.
   request_.forgets_disk |= request_.standing == Standing::forgotten && map.has_new_disk(id);
   if (request_.forgets_disk) return next.give_up_disk(id), done_if(!map.unheard.contains(id));
-  if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
-  return refused_if(set_standing(request_.machine, request_.standing, next));
+  // The disks get the cluster's record only with a plan, so the latest run's carries this order there.
+  if (awaits_opening(request_.run, map)) return {};
+  Plan* carrier = next.find(request_.run);
+  if (carrier != nullptr && carrier->state == RunState::deleted) carrier = nullptr;
+  if (!carried_out_ && (id == kNoMachine || map.standing(id) != request_.standing)) {
+    std::string refusal = set_standing(request_.machine, request_.standing, next);
+    if (refusal.empty() && carrier != nullptr) ++carrier->idle_orders;
+    return refused_if(std::move(refusal));
+  }
+  if (carrier == nullptr) return {Result::done};
+  if (!carried_out_) carried_out_ = {map.runs.at(carrier->run).version.sequence, loop_.now()};
+  return done_if(RunReports(state_.detector, map, carrier->run).saves(carried_out_->first).awaited == 0);
 }
 
 Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {

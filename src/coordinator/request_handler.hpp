@@ -43,6 +43,7 @@ class RequestHandler {
   Outcome apply_unpin(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
   std::optional<Outcome> vet_lenders(const ClusterMap& next, bool is_resumed);
+  std::optional<Outcome> vet_room(const Plan* plan, const ClusterMap& next);
   std::optional<Outcome> vet_deletion(const Plan& plan, const ClusterMap& map);
   void look_for_graph();
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
@@ -60,6 +61,7 @@ class RequestHandler {
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
   std::optional<std::pair<std::uint64_t, Position>> last_submission_;  // The plan's at the last look, and its stamp.
   std::optional<Sequence> host_version_;                               // In which a guest's host has the order too.
+  std::unique_ptr<GraphCache> graph_;                                  // Of a new run that asks for room.
   bool has_seen_graph_ = false;
   bool looking_for_graph_ = false;
   Lifetime life_;

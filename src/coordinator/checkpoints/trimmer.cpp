@@ -1,9 +1,32 @@
 #include "coordinator/checkpoints/trimmer.hpp"
 
+#include <fmt/format.h>
+
 namespace tidelock {
 namespace {
 constexpr Duration kTrimPeriod = 2s;
+
+Round reached_by(NodeId node, const Plan& plan, const Progress& progress) {
+  return std::max(node < plan.furthest.size() ? plan.furthest[node] : 0,
+                  node < progress.furthest.size() ? progress.furthest[node] : 0);
+}
+
 }  // namespace
+
+std::string why_it_cannot_resume(const Plan& plan, const Graph& graph, const Progress& progress,
+                                 const CutKeeper& cuts) {
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    const NodeId node = graph.log(feed).node;
+    if (log.borrowed || log.trimmed <= reached_by(node, plan, progress) || cuts.usable(cuts.shape().part[node]))
+      continue;
+    return fmt::format(
+        "run {} cannot go on: its disks filled after it had failed, so {} starts at round {}, beyond its graph; submit "
+        "the graph under another --name",
+        plan.name, log.title(), log.trimmed);
+  }
+  return {};
+}
 
 // The present generation may have started before the safe cut, if that became usable only after the rewind.
 Round Trimmer::round_now(const Plan& plan, NodeId node) const {
@@ -23,9 +46,33 @@ Round Trimmer::heard_by_writer(const Plan& plan, const RunReports& reports, LogI
   return std::max(heard, committed - std::min<Round>(committed, kLogWindowBytes / plan.logs[feed].frame_bytes + 1));
 }
 
-// Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
-// So does input that its node has yet to read, or that its writer may yet resend, to be compared.
-bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, Time now) {
+// The last kept checkpoint from which all that the part's outputs keep can be made again. kForever if it has no output,
+// or if those checkpoints are so far apart that the input for that would be over twice the retention.
+Round Trimmer::start_of_outputs(const Plan& plan, PartId part) const {
+  Round first = kForever;
+  for (LogId log = graph_.feeds.size(); log < plan.logs.size(); ++log) {
+    if (cuts_.shape().part[graph_.log(log).node] == part) first = std::min(first, plan.logs[log].trimmed);
+  }
+  const Round depth = cuts_.shape().depth();
+  if (first == kForever || plan.stride + depth > plan.options.retain) return kForever;
+  return (first - std::min(first, depth)) / plan.stride * plan.stride;
+}
+
+// Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says. So does input
+// that its node has yet to read, or that its writer may yet resend, to be compared. New input comes before what only a
+// graph that has failed would read, and before a second chance for old output.
+Round Trimmer::unwanted_input(const Plan& plan, const RunReports& reports, LogId feed, bool is_out_of_room) {
+  const NodeId node = graph_.log(feed).node;
+  const PartId part = cuts_.shape().part[node];
+  const Round committed = progress_.committed(feed);
+  const Round old =
+      std::min(committed - std::min(committed, plan.options.retain), heard_by_writer(plan, reports, feed));
+  if (plan.failed() && old > reached_by(node, plan, progress_)) return old;
+  const Round read = std::min({old, round_now(plan, node), cuts_.needed_from(part)});
+  return is_out_of_room ? read : std::min(read, start_of_outputs(plan, part));
+}
+
+bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, bool is_out_of_room, Time now) {
   if (plan.options.retain == kForever) return false;
   bool any = false;
   if (now >= turn_ends_) {
@@ -33,17 +80,14 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, 
     trimmed_before_turn_.clear();
     for (const LogLayout& log : plan.logs) trimmed_before_turn_.push_back(log.trimmed);
   }
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
+  for (LogId log = plan.logs.size(); log-- > 0;) {  // The outputs first, since the feeds go by them.
     // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
     if (plan.logs[log].borrowed || plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
     const PartId part = cuts_.shape().part[graph_.log(log).node];
     const Round committed = progress_.committed(log);
-    Round unwanted = committed - std::min(committed, plan.options.retain);
-    if (graph_.is_feed(log)) {
-      unwanted = std::min(unwanted, heard_by_writer(plan, reports, log));
-      unwanted = std::min(unwanted, round_now(plan, graph_.log(log).node));
-    }
-    unwanted = std::min(unwanted, cuts_.needed_from(part));
+    const Round unwanted =
+        graph_.is_feed(log) ? unwanted_input(plan, reports, log, is_out_of_room)
+                            : std::min(committed - std::min(committed, plan.options.retain), cuts_.needed_from(part));
     if (unwanted > plan.logs[log].trimmed) {
       any = true;
       plan.logs[log].trimmed_under = plan.options.retain;

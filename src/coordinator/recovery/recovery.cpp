@@ -222,6 +222,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   }
   note_holdings(map, next);
   check_forks(map, next, runs);
+  follow_returned_hosts(map, next);
   hold_guests(map, next);
 
   const Plan* latest = map.find(next.latest);  // A machine that was absent may have brought its tombstone.
@@ -260,6 +261,27 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     if (remove(doomed, next, loop_.unix_time()).empty()) continue;
     doomed.pins = fork.pins;
     next.runs.at(origin.run) = std::move(heir);
+  }
+}
+
+// A run that outlives its deletion returns under its name, but with another id. A guest follows it there, unless the
+// guest's outputs were last written in another history, whose input may have differed.
+void Recovery::follow_returned_hosts(const ClusterMap& map, Proposal& next) {
+  for (auto& [run, plan] : next.runs) {
+    std::optional<Guest>& guest = plan.options.guest;
+    const IndexEntry* former = guest && map.phase == Phase::normal ? index_.find(guest->host) : nullptr;
+    if (former == nullptr || former->state != RunState::deleted) continue;
+    const RunId namesake = index_.find(guest->host_name, map);
+    if (namesake == 0 || family_of(namesake) != family_of(guest->host)) continue;
+    working_set_.need(namesake);
+    const Plan* host = map.find(namesake);
+    const auto is_of_its_history = [&, run = run](const LogLayout& log) {
+      return !log.last_written || host->seen.last.contains(log.last_written->in.term ^ run ^ guest->host);
+    };
+    const auto is_settled = [](const LogLayout& log) { return log.tail.is_final(); };
+    if (host != nullptr && std::ranges::all_of(plan.logs, is_settled) &&
+        std::ranges::all_of(plan.logs, is_of_its_history))
+      guest->host = namesake;
   }
 }
 
@@ -552,11 +574,11 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
 
   if (relation == Relation::ahead) {
     inquiry_->held = run;
-    // A seal that needs the word of this very machine would never end. Whatever that tail has comes back as a fork.
+    // A seal that no process can vouch for needs the word of every machine that is up, and so of this very one. It
+    // would never end. Whatever that tail has comes back as a fork.
     const auto may_be_written = [&](const LogLayout& log) {
       const Tail& tail = log.tail;
-      const bool is_stuck =
-          tail.is_being_sealed() && !plan.can_vouch(tail.ensemble) && tail.ensemble.includes(inquiry_->machine);
+      const bool is_stuck = tail.is_being_sealed() && !plan.can_vouch(tail.ensemble);
       return log.is_feed && tail.state != TailState::idle && !tail.recovered && !is_stuck;
     };
     if (std::ranges::any_of(plan.logs, may_be_written)) return loop_.now() - inquiry_->asked_at < kSealPatience;

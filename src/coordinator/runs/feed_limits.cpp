@@ -168,6 +168,8 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
     const double fewest = std::max(0.0, std::min(fit.beside_others, fit.beside_its_graph));
     if (layout.is_feed && rate > 0 && fewest < static_cast<double>(kForever))
       limits.seconds_of_room = std::min(fewest / rate, limits.seconds_of_room.value_or(fewest / rate));
+    const double rounds_to_trim = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, RoomAccount::kTrimLagS * rate});
+    limits.are_near |= layout.is_feed && fewest < rounds_to_trim;
     if (layout.tail.state != TailState::open) continue;
 
     const Round committed = run.progress().committed(log);

@@ -49,8 +49,8 @@ void note_forced_end(Plan& plan, const Graph& graph, LogId feed, Epoch epoch) {
   forced.back().epochs.try_emplace(feed, epoch);
 }
 
-// It goes by the host's ends as they are now, since a disk may have brought those rounds back.
-bool has_output_beyond(const Plan& plan, const Graph& graph, const Plan& host, const ForcedEnds& forced) {
+// By node. It goes by the host's ends as they are now, since a disk may have brought those rounds back.
+std::vector<Round> rounds_allowed(const Plan& plan, const Graph& graph, const Plan& host, const ForcedEnds& forced) {
   std::vector<Round> ends(graph.feeds.size(), kForever);
   for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
     const std::map<Epoch, EpochEnd>& all = host.logs[theirs].epoch_ends;
@@ -58,7 +58,11 @@ bool has_output_beyond(const Plan& plan, const Graph& graph, const Plan& host, c
     if (end != all.end() && !end->second.guessed_from.empty())
       ends[log] = std::max(end->second.round, plan.options.guest->from);
   });
-  const std::vector<Round> by_node = rounds_from_input(graph, ends);
+  return rounds_from_input(graph, ends);
+}
+
+bool has_output_beyond(const Plan& plan, const Graph& graph, const Plan& host, const ForcedEnds& forced) {
+  const std::vector<Round> by_node = rounds_allowed(plan, graph, host, forced);
   for (LogId log = graph.feeds.size(); log < plan.logs.size() && forced.outputs.contains(log); ++log) {
     const auto is_beyond = [&](const Segment& segment) {
       return number_of(segment.epoch) < forced.outputs.at(log) && segment.rounds.end > by_node[graph.log(log).node];
@@ -183,6 +187,19 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
   });
   if (is_astray && !host.unproven) plan.lender_stamp = kNoVersion;
   if (std::string reason = why_host_is_lost(plan, host); !reason.empty() && !plan.ended()) plan.fail(std::move(reason));
+}
+
+std::set<LogId> outputs_past_forced_ends(const Plan& plan, const Graph& graph, const Plan& host) {
+  std::set<LogId> outputs;
+  for (const ForcedEnds& forced : plan.as_guest.forced) {
+    const std::vector<Round> by_node = rounds_allowed(plan, graph, host, forced);
+    for (const auto& [log, later_epochs] : forced.outputs) {
+      for (const Abandoned& old : plan.logs.at(log).abandoned) {
+        if (number_of(old.epoch) < later_epochs && old.ceiling > by_node[graph.log(log).node]) outputs.insert(log);
+      }
+    }
+  }
+  return outputs;
 }
 
 void add_input_read(const Plan& plan, const RunSteering& run, const RunReports& reports, const Plan& host,

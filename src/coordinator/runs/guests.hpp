@@ -31,4 +31,8 @@ void add_input_read(const Plan& plan, const RunSteering& run, const RunReports& 
 std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,
                                bool none_missing);
 
+// Those whose abandoned tails may have saved rounds from input that an operator has since given up. To catch up would
+// put other bytes in their place, so they wait. If those machines bring such rounds back, the guest fails.
+std::set<LogId> outputs_past_forced_ends(const Plan& plan, const Graph& graph, const Plan& host);
+
 }  // namespace tidelock

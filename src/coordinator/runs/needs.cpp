@@ -110,10 +110,14 @@ void Lister::list_checkpoints(const RunSteering& run) {
   }
   const bool must_start = is_rerun ? plan_.halted && !plan_.ended() : plan_.halted || plan_.ended();
   const std::ptrdiff_t enough = copies_wanted(plan_, reports_);
+  // Its input has gone on without it: a host's, or that of a run which went on logging after it had failed.
+  const bool has_been_left_behind =
+      plan_.options.guest ? plan_.ended()
+                          : plan_.failed() && !why_it_cannot_resume(plan_, run.graph(), run.progress(), cuts).empty();
   Whereabouts start;
   Whereabouts needed;
   for (PartId part = 0; part < cuts.shape().parts; ++part) {
-    if (plan_.options.guest && plan_.ended() && !cuts.usable(part)) continue;  // Its host has gone on without it.
+    if (has_been_left_behind && !cuts.usable(part)) continue;
     const bool is_stuck = must_start && !cuts.usable(part);
     Whereabouts& lack = is_stuck ? start : needed;
     if (is_stuck || (is_trimmed[part] && cuts.safe(part) == 0)) {

@@ -11,7 +11,6 @@ namespace {
 
 constexpr double kFileBytes = RoomAccount::kFileBytes;
 constexpr double kMarginBytes = 2 * kFileBytes;
-constexpr double kTrimLagS = 5;  // From a round's leaving the retention to its room being free.
 constexpr double kCopiesOfACheckpoint = 4;
 constexpr double kCheckpointsInARetention = 4;
 
@@ -63,7 +62,7 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
     const double to_come = each * rounds_between(end, plan.options.rounds);
     // With no rate, the logs share two files between them, and each may write as much again as it has.
     const double share = std::min(file_bytes, kMarginBytes / static_cast<double>(plan.logs.size()));
-    const double soon = std::min(to_come, rate > 0 ? each * rate * kTrimLagS : share);
+    const double soon = std::min(to_come, rate > 0 ? each * rate * RoomAccount::kTrimLagS : share);
     const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : std::max(share, each * rounds_between(0, end));
     for (const Holder& member : log.tail.ensemble.holders()) {
       const double kept =

@@ -34,6 +34,7 @@ struct ClaimsAround {
 class RoomAccount {
  public:
   static constexpr double kFileBytes = LogTuning{}.file_bytes;  // A trim frees whole files.
+  static constexpr double kTrimLagS = 5;  // From a round's leaving the retention to its room being free.
 
   RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, ClaimsAround claims,
               const RoomClaims& own);

@@ -73,10 +73,11 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
       plan.fail(std::move(reason));
     }
   }
+  lack_of_room_ = ties.lack_of_room;
   if (plan.unproven) confirm_guesses(plan, reports);
   if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
   if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines &&
-      reports.workers() >= 2)
+      reports.workers() >= 2 && lack_of_room_.empty())
     start(plan, reports);
   if (!plan.has_started()) return;
   protect_plugins_outputs(plan, is_from_plugin_);
@@ -100,7 +101,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
-  follow_catch_up(plan, *graph_, reports, progress_, schedule_age, ties.host);
+  if (plan.options.guest && ties.host != nullptr)
+    past_forced_ends_ = outputs_past_forced_ends(plan, *graph_, *ties.host);
+  // An end that was guessed is no ceiling on what was read before.
+  follow_catch_up(plan, *graph_, reports, progress_, schedule_age, past_forced_ends_.empty() ? ties.host : nullptr);
   shortages_.update(plan, reports, loop_.now());
   if (plan.computes() && !shortages_.hopeless().empty()) {
     if (plan.failed()) recomputation_.note_failed_replay();
@@ -127,9 +131,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
     recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, schedule_age});
   if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() || plan.unproven ? reports.all_in()
-                                    : ties.may_trim && trimmer_.trim(plan, reports, ties.held, loop_.now()))
-    plan.retained = cuts_.retained();
+  const bool trims = plan.state == RunState::failed_but_logging ? ties.is_out_of_room : !plan.ended();
+  const bool has_trimmed = trims && !plan.unproven && ties.may_trim &&
+                           trimmer_.trim(plan, reports, ties.held, ties.is_out_of_room, loop_.now());
+  if (plan.ended() || plan.unproven ? reports.all_in() : has_trimmed) plan.retained = cuts_.retained();
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     LogLayout& log = plan.logs[id];
     if (log.borrowed || log.pinned.empty()) continue;
@@ -276,7 +281,7 @@ bool RunSteering::wind_up_schedule(const Plan& plan, const Plan& next) {
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
   if (plan.logs[log].borrowed || (is_winding_up(plan) && rests_on_schedule(plan, *graph_, log))) return false;
-  if (plan.logs[log].is_from_plugin && plan.logs[log].catching_up()) return false;
+  if (awaits_abandoned(plan, log)) return false;
   if (plan.expects_more(log)) return true;
   if (!graph_->is_feed(log)) return plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;

@@ -24,6 +24,8 @@ struct Ties {
   RoundSet held;              // Its rounds that pins and re-runs need.
   bool closes_feeds = false;  // A disk has come back with more of them, or with a fork of a guest's host.
   bool may_trim = true;
+  bool is_out_of_room = false;  // Its feeds are about to wait.
+  std::string lack_of_room;     // Why it may not start yet.
   std::set<LogId> stale_feeds;  // A guest's former machine may be reading their present epochs.
   // While a feed's end rests on evidence: by feed, how far guests have read, and whether some have yet to be heard.
   std::map<LogId, Round> read_by_guests;
@@ -66,10 +68,15 @@ class RunSteering {
   const LinkCounts& links() const { return links_; }
   const CutKeeper& cuts() const { return cuts_; }
   const Listeners& listeners() const { return listeners_; }
+  const std::string& lack_of_room() const { return lack_of_room_; }
   const Pace& pace() const { return pace_; }
   const std::vector<Accusation>& accusations() const { return accusations_; }
   const StretchKeeper& stretches() const { return stretches_; }
   const CopiesByMachine& pressing_repairs() const { return pressing_repairs_; }
+  // Whether that output stays closed for the machines of its abandoned tails, and does not catch up with them.
+  bool awaits_abandoned(const Plan& plan, LogId log) const {
+    return (plan.logs[log].is_from_plugin && plan.logs[log].catching_up()) || past_forced_ends_.contains(log);
+  }
   KeptCheckpoints kept(const Plan& plan) const;
   // Where a pin begins for which no record is seen: at the retained checkpoints before it, or at the record that
   // machines which are away may have. kForever if there are neither.
@@ -110,6 +117,8 @@ class RunSteering {
   Senders senders_;
   Shortages shortages_;
   std::set<std::pair<LogId, Epoch>> forced_;
+  std::set<LogId> past_forced_ends_;  // Of a guest; see outputs_past_forced_ends().
+  std::string lack_of_room_;
   CopiesByMachine pressing_repairs_;
   std::map<LogId, Time> closed_since_;
   Listeners listeners_;

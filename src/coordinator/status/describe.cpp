@@ -109,7 +109,7 @@ std::string way_to_replace(const Plan& plan, const LogLayout& log) {
                      fmt::join(commands, " and "));
 }
 
-void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count, Status& status) {
+void list_log_problems(const Plan& plan, const RunReports& reports, const RunSteering& run, LogId log, const LogCount& count, Status& status) {
   const LogLayout& layout = plan.logs[log];
   const auto problem = [&](const std::string& text) { status.add_problem(Topic::logs, layout.title() + " " + text); };
   if (!layout.lost.empty()) {
@@ -127,7 +127,7 @@ void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, c
     problem("is being brought up to its full redundancy");
   }
   for (const Abandoned& old : layout.abandoned) {
-    if (layout.is_from_plugin) {
+    if (run.awaits_abandoned(plan, log)) {
       problem(fmt::format(
           "is closed until {} bring back what more they may have saved; if they never will, see `tidelock seal --help`",
           names_of(plan, old.ensemble.machines())));
@@ -326,6 +326,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
   if (reports.alive() < wanted)
     status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, reports.alive()));
+  if (run.steering() != nullptr && !run.steering()->lack_of_room().empty())
+    status.problems.push_back("waiting to start, since " + run.steering()->lack_of_room());
   for (const Need& need : needs.needs) {
     if (need.is_a_problem() && need.kind != Need::Kind::log && need.kind != Need::Kind::samples)
       status.problems.push_back(problem_with(need, plan));
@@ -347,7 +349,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     status.logs.push_back(describe_log(plan, steering, log, needs.logs[log]));
     if (!is_complete(plan.logs[log], needs.logs[log])) {
-      list_log_problems(plan, reports, log, needs.logs[log], status);
+      list_log_problems(plan, reports, steering, log, needs.logs[log], status);
     } else if (reports.workers() == 2 && in_service > 2) {
       status.add_problem(Topic::logs,
                          plan.logs[log].title() + " has two copies of its three, since only two machines are up");

@@ -207,13 +207,14 @@ TEST_F(PluginsOutput, RecordsThatAnEarlierReleaseLeftOfPartsOfStretchesAreRemove
                                  [](const std::string& path) { return path.ends_with(".rec"); });
   };
   const auto before = records();
+  computer.power_on();
   Process& writer = computer.spawn("an earlier release");
   auto& store = writer.emplace<StretchStore>(writer.loop(), writer.disk(), run, [] {});
   world.run_for(1s);
   const std::vector<std::uint32_t> fingerprints(100);
   store.add({make_record(kEndOfRecords + (StretchId{7} << 20) + 5, kMixer, begin_record({1800, 1900}, fingerprints))});
   world.run_for(1s);
-  writer.kill();
+  computer.cut_power();
   ASSERT_EQ(records(), before + 1);
   bring_all_back();
   EXPECT_TRUE(read(kOutput) == saved);

@@ -65,7 +65,7 @@ TEST_F(SmallDisks, AFailedRunLeavesTheRoomThatAnotherNeeds) {
   add("abc", 24);
   const RunId sky = record("sky", {.rounds = 16 * kPerMiB, .clock = {.rate = 32}});
   world.run_for(1s);
-  const RunId other = record("other", {.clock = {.rate = 128}, .retain = 64});
+  const RunId other = record("other", {.clock = {.rate = 128}});
   cluster.workload().on_turn = [](NodeId, const Assignment& assignment, Round round) {
     if (assignment.end == kForever && round > 10) throw Nondeterminism("it is broken");
   };
@@ -80,15 +80,6 @@ TEST_F(SmallDisks, SoDoesARunWithNoEnd) {
   add("abc", 24);
   const RunId sky = record("sky", {.rounds = 12 * kPerMiB, .clock = {.rate = 32}});
   record("endless", {.clock = {.rate = 256}});
-  EXPECT_TRUE(ends(sky));
-}
-
-// Bug: 1600
-TEST_F(SmallDisks, ALaterRecordingLeavesTheFirstItsRoom) {
-  add("abc", 32);
-  const RunId sky = record("sky", {.rounds = 16 * kPerMiB, .clock = {.rate = 32}});
-  world.run_for(1s);
-  record("scan", {.rounds = 24 * kPerMiB, .clock = {.rate = 256}});
   EXPECT_TRUE(ends(sky));
 }
 

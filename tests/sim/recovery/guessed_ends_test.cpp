@@ -113,6 +113,28 @@ TEST_F(AForcedSeal, NeedNotBeOrderedAgainIfOnlyOneDiskReturns) {
   EXPECT_THAT(names(), ElementsAre("pair"));
 }
 
+// Bug: 1980
+struct APowerCutAsADiskReturns : AForcedSeal, testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(APowerCutAsADiskReturns, LeavesNoForkIfNothingWasFed) {
+  const auto [delay_ms, all_return] = GetParam();
+  seal_without_late_machines();
+  cluster.machine("m1").start();
+  ASSERT_TRUE(world.run_until([&] { return log(kFeed).tail.state != TailState::open; }, world.now() + 20s));
+  world.run_for(delay_ms * 1ms);
+  cut_all_power();
+  leave_on(all_return ? all() : Group{"m0", "m1", "m2", "m4"});
+  world.run_for(30s);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  leave_on(all());
+  world.run_for(20s);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_TRUE(input_of("pair") == first) << to_text(status());
+}
+
+INSTANTIATE_TEST_SUITE_P(AForcedSeal, APowerCutAsADiskReturns,
+                         testing::Combine(testing::Values(0, 5, 15, 30, 60, 200), testing::Bool()));
+
 TEST_F(AForcedSeal, StillStandsAfterAPowerCutButNotForTheNextEpoch) {
   seal_without_late_machines();
   cluster.machine("m1").start();

@@ -33,13 +33,22 @@ struct AGuestsHost : Histories {
     feed_host({0, kCommon}, 'c');
   }
 
-  void seal_host_if_closed() {
+  bool seal_host_if_closed() {
     world.run_for(10s);
     const RunId host = id_of("sky");
     const Tail tail = cluster.map().runs.at(host).logs[kFeed].tail;
-    if (tail.state == TailState::open) return;
-    ASSERT_TRUE(cluster.ask({.verb = Verb::seal, .run = host, .log = kFeed, .epoch = tail.epoch}, 10s));
+    if (tail.state == TailState::open) return false;
+    EXPECT_TRUE(cluster.ask({.verb = Verb::seal, .run = host, .log = kFeed, .epoch = tail.epoch}, 10s));
     world.run_for(3s);
+    return true;
+  }
+
+  // It waits for machines that may have saved output from the input that was given up.
+  void give_up_guests_output() {
+    const RunId guest = id_of("pair");
+    const std::vector<Abandoned> tails = cluster.map().runs.at(guest).logs[kOutput].abandoned;
+    for (const Abandoned& old : tails)
+      ASSERT_TRUE(cluster.ask({.verb = Verb::seal, .run = guest, .log = kOutput, .epoch = old.epoch}, 10s));
   }
 
   void meet() {
@@ -85,7 +94,7 @@ struct AGuestsHostForks : AGuestsHost, testing::WithParamInterface<Taken> {
     const auto go_on_with = [&](char voice, Round end) {
       if (GetParam() >= Taken::with_host_stopped) resume_host();
       if (GetParam() == Taken::with_both_stopped) resume();
-      seal_host_if_closed();
+      if (seal_host_if_closed()) give_up_guests_output();
       feed_host({kCommon, end}, voice);
       ASSERT_GE(status_of("pair").logs[kOutput].committed, end);
     };
@@ -145,6 +154,35 @@ TEST_F(AGuestsHost, WhoseForcedSealIsUndoneKeepsItsGuest) {
   restart_with(snapshot, early);
   seal_host_if_closed();
   ASSERT_EQ(status_of("sky").logs[kFeed].committed, kCommon);
+  meet();
+  expect_guest_to_go_on(600);
+}
+
+// Bug: 1943
+struct AGuestWhoseMachinesMissAForcedSeal : AGuestsHost {
+  void feed_host_again(char voice) {
+    leave_on(late);
+    world.run_for(10s);
+    const Etcd::Image snapshot = world.etcd().snapshot();
+    feed_host({kCommon, 600}, 'a');
+    restart_with(snapshot, early);
+    ASSERT_TRUE(seal_host_if_closed());
+    feed_host({kCommon, 600}, voice);
+    const Status status = status_of("pair");
+    EXPECT_LT(status.logs[kOutput].committed, kCommon + 100);
+    EXPECT_THAT(status.problems, testing::Contains(testing::HasSubstr("output out is closed until")));
+  }
+};
+
+TEST_F(AGuestWhoseMachinesMissAForcedSeal, SavesNothingFromOtherInputAndEndsWhenTheyReturn) {
+  feed_host_again('b');
+  meet();
+  EXPECT_THAT(status_of("pair").failure, testing::HasSubstr("other input"));
+  EXPECT_TRUE(outputs() == std::set{output_for(input('a', 600))}) << testing::PrintToString(names());
+}
+
+TEST_F(AGuestWhoseMachinesMissAForcedSeal, GoesOnWhenTheyReturnIfTheInputIsTheSame) {
+  feed_host_again('a');
   meet();
   expect_guest_to_go_on(600);
 }

@@ -220,6 +220,18 @@ TEST_F(OrdersThatOutliveTheirCoordinator, UndoNoneThatFoundNothingToDoAndThatEtc
   EXPECT_TRUE(status().pins.contains("burst"));
 }
 
+TEST_F(OrdersThatOutliveTheirCoordinator, DrainNoMachineThatWasPutInServiceBeforeEtcdWasLost) {
+  hold(standing(Standing::drained));
+  world.run_for(3s);
+  give(standing(Standing::in_service));
+  cut_all_power();
+  lose_etcd();
+  start_all();
+  recover(4);
+  expect_overtaken();
+  EXPECT_TRUE(cluster.map().standings.empty());
+}
+
 TEST_F(OrdersThatOutliveTheirCoordinator, AreCarriedOutIfTheyUndoOnlyEarlierOnes) {
   give(pin(Verb::pin));
   hold(pin(Verb::unpin));

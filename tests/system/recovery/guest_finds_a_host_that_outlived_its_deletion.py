@@ -7,7 +7,6 @@ the guest's, so the host is back under its name, with all its input. Then every 
 Right: the audit says `identical`, and the output is made again. Seen: the host "has been deleted", and the rounds are
 lost. With --control the host is only stopped in the backup."""
 # Bug: 2241
-# Open: always
 import sys
 
 from support.lab import copy, need, ok, power_off, runs, said, status, until

@@ -3,7 +3,7 @@
 
 Two machines. One folder is put back to a snapshot from just before the last frames were acknowledged. `read --dir` on the stopped cluster leaves
 those frames out, says nothing and exits 0. The other folder has them, and starting the cluster gives them all."""
-# Bug: 124
+# Bug: 124, 1302
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
@@ -21,4 +21,5 @@ with Lab() as c:
     c.run("--machines", 2, "--rounds", 10**6); until(c.healthy)
     again = c("read", "--feed", "dish"); print(f"started again: rc={again.returncode}, {len(again.stdout) // F} rounds")
     c.sig("run", signal.SIGINT); c.procs["run"].wait(30)
-    sys.exit(int(r.returncode == 0 and r.stdout != data))
+    is_named = r.returncode == 1 and r.stdout == data[:N * F] and f"rounds {N} to {N + MORE - 1} of feed dish" in said(r)
+    sys.exit(int(not is_named or again.stdout != data))

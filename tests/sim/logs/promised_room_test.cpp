@@ -1,0 +1,155 @@
+// Room is promised at submission, and what --retain keeps can be made again.
+#include "client/control_call.hpp"
+#include "node/audit.hpp"
+#include "support/small_disks.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::HasSubstr;
+
+struct PromisedRoom : SmallDisks {
+  // A first submission uploads the graph, and is kept so that the graph stays in etcd.
+  std::string refusal_of(const std::string& name, RunOptions options) {
+    if (cluster.map().latest == 0) {
+      EXPECT_TRUE(ends(record("first", {.rounds = 1})));
+    }
+    options.sources = graph().sources;
+    const Plan& plan = cluster.plan();
+    const Request order{Verb::submit, 0, world.random().next() | 1, name, plan.graph, plan.meaning, options};
+    const auto [process, view] = client();
+    std::optional<Answer> answer;
+    process.emplace<ControlCall>(view, order, [&](Answer given) { answer = std::move(given); });
+    world.run_until([&] { return answer.has_value(); }, world.now() + 20s);
+    process.kill();
+    return answer.value().refusal + answer.value().failure;
+  }
+  static RunOptions retaining(Round mib) { return {.clock = {.rate = 64}, .retain = mib * kPerMiB}; }
+  void expect_to_keep_up(RunId run) {
+    const Status status = status_of(run);
+    EXPECT_GT(status.logs[kFeed].committed + 2 * kPerMiB, status.scheduled) << to_text(status);
+    EXPECT_GT(status.logs[kFeed].trimmed, 0U);
+  }
+  void break_the_stage() {
+    cluster.workload().on_turn = [](NodeId, const Assignment&, Round round) {
+      if (round > 10) throw Nondeterminism("it is broken");
+    };
+  }
+};
+
+TEST_F(PromisedRoom, ARetentionThatTheDisksCannotHoldIsRefused) {
+  add("abc", 32);
+  EXPECT_THAT(refusal_of("sky", retaining(32)), HasSubstr("run sky does not fit the disks"));
+  EXPECT_EQ(refusal_of("sky", retaining(16)), "");
+}
+
+// Bug: 1602
+TEST_F(PromisedRoom, ARetentionMustFitAsWholeCopiesAndThenOutlastsTheLossOfOneOfFive) {
+  add("abcde", 80);
+  EXPECT_THAT(refusal_of("sky", retaining(80)), HasSubstr("on the 4 machines that a failure would leave"));
+  const RunId sky = record("sky", retaining(32));
+  world.run_for(2s);
+  switch_off({4});
+  world.run_for(100s);
+  expect_to_keep_up(sky);
+}
+
+TEST_F(PromisedRoom, AmongRacksItMustFitWithoutOne) {
+  add("aaabbbccc", 32);
+  EXPECT_THAT(refusal_of("sky", retaining(48)), HasSubstr("on the 6 machines"));
+  EXPECT_EQ(refusal_of("sky", retaining(24)), "");
+}
+
+TEST_F(PromisedRoom, OneSmallDiskBarsNoRun) {
+  add("abc", 64);
+  drive(1).set_size(8 * kMiB);
+  EXPECT_EQ(refusal_of("sky", retaining(32)), "");
+}
+
+// Bug: 1600
+TEST_F(PromisedRoom, ALaterRecordingIsRefusedTheRoomOfAnEarlier) {
+  add("abc", 48);
+  const RunId sky = record("sky", retaining(24));
+  EXPECT_THAT(refusal_of("scan", {.rounds = 24 * kPerMiB}), HasSubstr("together with run sky"));
+  EXPECT_THAT(refusal_of("scan", retaining(24)), HasSubstr("together with run sky"));
+  EXPECT_EQ(refusal_of("scan", {.rounds = 8 * kPerMiB}), "");
+  world.run_for(50s);
+  expect_to_keep_up(sky);
+}
+
+// Bug: 2202
+TEST_F(PromisedRoom, ARecordingIsNotLengthenedIntoTheRoomOfALater) {
+  add("abc", 48);
+  const RunId scan = record("scan", {.rounds = 4 * kPerMiB, .clock = {.rate = 8}});
+  const RunId sky = record("sky", retaining(24));
+  EXPECT_THAT(refusal_of("scan", {.rounds = 24 * kPerMiB}), HasSubstr("together with run sky"));
+  EXPECT_TRUE(ends(scan));
+  world.run_for(20s);
+  expect_to_keep_up(sky);
+}
+
+TEST_F(PromisedRoom, WhatARunHasCountsTowardsALongerRetention) {
+  add("abc", 48);
+  const RunId sky = record("sky", retaining(24));
+  world.run_for(40s);
+  expect_to_keep_up(sky);
+  EXPECT_EQ(refusal_of("sky", retaining(28)), "");
+  EXPECT_THAT(refusal_of("sky", retaining(48)), HasSubstr("does not fit"));
+}
+
+TEST_F(PromisedRoom, ARunThatWaitsForItsMachinesIsJudgedWhenTheyCome) {
+  add("ab", 32);
+  RunOptions options = retaining(32);
+  options.machines = 3;
+  const RunId sky = cluster.submit(graph(), options, 60s, "sky").value().run;
+  add("c", 32);
+  world.run_for(5s);
+  EXPECT_EQ(status_of(sky).state, RunState::starting);
+  EXPECT_THAT(status_of(sky).problems, testing::Contains(HasSubstr("does not fit")));
+  submit("sky", retaining(8));
+  world.run_for(2s);
+  EXPECT_EQ(status_of(sky).state, RunState::running);
+}
+
+TEST_F(PromisedRoom, AFailedRunKeepsAllWhileThereIsRoomAndThenObeysItsRetention) {
+  add("abc", 64);
+  break_the_stage();
+  const RunId sky = record("sky", retaining(4));
+  world.run_for(10s);
+  ASSERT_EQ(status_of(sky).state, RunState::failed_but_logging);
+  EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
+  for (int look = 0; look < 4; ++look) {
+    world.run_for(look == 0 ? 70s : 20s);
+    expect_to_keep_up(sky);
+  }
+  EXPECT_THAT(status_of(sky).problems, testing::IsEmpty());
+  EXPECT_THAT(refusal_of("sky", retaining(4)), HasSubstr("its disks filled after it had failed"));
+}
+
+struct RetainedOutput : SmallRun, testing::WithParamInterface<Round> {};
+
+// Bug: 1644, 1909
+TEST_P(RetainedOutput, OfAStoppedRunIsMadeAgainToItsFirstRound) {
+  start(3, {.retain = 1000, .stride = 256});
+  trickle({0, GetParam()});
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.ask({Verb::stop, cluster.plan().run}, 5s));
+  world.run_for(3s);
+  ASSERT_GT(log(kFeed).trimmed, GetParam() - 2000);
+  const std::string saved = read(kOutput);
+  const RunId run = cluster.plan().run;
+  cut_all_power();
+  for (SimMachine& each : cluster.machines()) {
+    Drive::Image image = each.computer().drive().snapshot();
+    ASSERT_EQ(image.erase(LogFileName{kOutput, 0, 0}.path(run)), 1U);
+    each.computer().drive().restore(image);
+  }
+  start_all();
+  world.run_for(20s);
+  EXPECT_TRUE(read(kOutput) == saved) << to_text(status());
+}
+
+INSTANTIATE_TEST_SUITE_P(Trimming, RetainedOutput, testing::Values(3000, 3100, 3300));
+
+}  // namespace
+}  // namespace tidelock::sim
