@@ -1,0 +1,29 @@
+"""Runs that are short of room. `submit` refuses those, so their disks shrink afterwards, as if others wrote there."""
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from .processes import need, until
+
+
+def resize(disk: str, size: int) -> None:
+    need(subprocess.run(["mount", "-o", f"remount,size={size}", disk]).returncode == 0, f"resize {disk}")
+
+
+def submit_and_shrink(lab: Any, *words: Any) -> Any:
+    """Submits while the lab's own file systems are large, and then gives them their sizes back."""
+    mounts = [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
+    sizes = {disk: shutil.disk_usage(disk).total for disk in mounts if Path(disk).is_relative_to(lab.root)}
+    for disk in sizes:
+        resize(disk, 1 << 40)
+
+    def free_bytes() -> list[int]:
+        return [machine["free_bytes"] for machine in (lab.status() or {}).get("machines", []) if machine["up"]]
+
+    done = until(lambda: b"does not fit the disks" not in (answer := lab("submit", *words)).stderr and answer)
+    need(done and until(lambda: (seen := lab.status()) and seen["state"] != "starting"), "it does not start")
+    for disk, size in sizes.items():
+        resize(disk, size)
+    need(until(lambda: (free := free_bytes()) and max(free) < 1 << 39), "the agents miss that their disks shrank")
+    return done
