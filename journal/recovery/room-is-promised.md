@@ -18,6 +18,8 @@ A machine counts for no more than one copy or shard of each log. What a run has 
 | Racks of one size | The one with the least room is taken to be away. | Otherwise one small disk, which logs go round, would bar every run. So the promise covers the form after a failure, but not the loss of the roomiest among unequal disks. |
 | Its machines have yet to come | It starts once it fits, and status says why not. | There is nothing to judge before. It failed there at first, but the simulator showed that a disk which is full for a moment would then fail a run that had been admitted. |
 
+The first test of an admitted run with one of five away still waited: the reserve for the way back, of 1602, was kept even where the whole copies fit. It now applies only where they do not, as when two are away.
+
 The sum is over the cluster, and does not place the logs. The account still decides each disk, so it stays: other programs, repairs, guests and runs with no end want room too.
 
 ## A failed run

@@ -210,7 +210,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
       if (plan.computes()) plan.end_cells(machine);
     }
   }
-  ClaimsAround claims;
+  ClaimsAround claims{.file_bytes = state_.file_bytes};
   std::set<std::tuple<std::uint64_t, Sequence, RunId>> oldest_first;
   for (const auto& [id, run] : state_.runs) {
     add_claims(claims.all, run.claims());

@@ -25,6 +25,7 @@ struct Room {
   double most_owed_bytes = 0;       // For all the output that will ever be kept.
   double lagging_bytes = 0;         // Of input that some feeds lack, and others have got past.
   double way_back_bytes = 0;        // See add_way_back().
+  double way_on_bytes = 0;          // The same rounds, in the present code.
   RoomClaim of_others;
 
   double left_of(double free_bytes) const {
@@ -44,7 +45,8 @@ double rounds_between(Round first, Round end) { return static_cast<double>(end -
 
 // While machines are away, a feed takes more of each disk. If that filled them short of the retention, nothing would
 // ever be trimmed. So it leaves what it needs, once they are back, to get as far as freeing a file.
-void add_way_back(std::vector<Room>& rooms, const Plan& plan, const RunSteering& run, const RunReports& reports) {
+void add_way_back(std::vector<Room>& rooms, const Plan& plan, const RunSteering& run, const RunReports& reports,
+                  double file_bytes) {
   if (plan.options.retain == kForever || plan.ended()) return;
   const auto is_narrow = [k = Code::choose(true, reports.in_service()).k](const LogLayout& log) {
     return log.is_feed && !log.borrowed && log.tail.ensemble.code.k < k;
@@ -61,14 +63,18 @@ void add_way_back(std::vector<Room>& rooms, const Plan& plan, const RunSteering&
         std::ranges::find_if(log.sealed, [&](const Segment& each) { return each.rounds.end > log.trimmed; });
     const Rounds segment = oldest != log.sealed.end() ? oldest->rounds : Rounds{log.tail.first, kForever};
     const auto each = static_cast<double>(copy_bytes(log, usual, usual.shard_of(0), 1));
-    const double in_a_file = std::max(2.0, std::floor(kFileBytes / usual.k / each));
+    const double in_a_file = std::max(2.0, std::floor(file_bytes / usual.k / each));
     const double rest_of_a_file = std::min(in_a_file - std::fmod(rounds_between(segment.first, log.trimmed), in_a_file),
                                            rounds_between(log.trimmed, segment.end));
     const Round end = run.progress().committed(feed);
     const double rounds = rounds_between(0, plan.options.retain) - rounds_between(log.trimmed, end) + rest_of_a_file;
-    for (const Member& member : log.tail.ensemble.members)
-      rooms[member.machine].way_back_bytes +=
-          each * std::min(std::max(rounds, 1.0), rounds_between(end, plan.options.rounds));
+    const double to_come = std::min(std::max(rounds, 1.0), rounds_between(end, plan.options.rounds));
+    const Ensemble& ensemble = log.tail.ensemble;
+    for (const Holder& holder : ensemble.holders()) {
+      rooms[holder.machine].way_back_bytes += each * to_come;
+      rooms[holder.machine].way_on_bytes +=
+          static_cast<double>(copy_bytes(log, ensemble.code, holder.shard, 1)) * to_come;
+    }
   }
 }
 
@@ -135,7 +141,8 @@ Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReport
     if (!free_bytes) continue;
     const Room& room = rooms[member.machine];
     double left = log.is_feed ? account.left_by_feeds(member.machine) : account.left_by_outputs(member.machine);
-    if (log.is_feed && room.way_back_bytes > 0 && room.way_back_bytes <= static_cast<double>(*free_bytes))
+    const bool can_go_on = room.way_on_bytes + kLeastLeadBytes <= static_cast<double>(*free_bytes);
+    if (log.is_feed && !can_go_on && room.way_back_bytes > 0 && room.way_back_bytes <= static_cast<double>(*free_bytes))
       left = std::max(left, room.way_back_bytes + kChangeOfCodeBytes);
     if (left > 0)
       fit.beside_others = std::min(fit.beside_others, (static_cast<double>(*free_bytes) - left) / room.all_bytes);
@@ -153,7 +160,7 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
                        const RoomAccount& account) {
   FeedLimits limits;
   std::vector<Room> rooms = rooms_of(plan, run, account);
-  add_way_back(rooms, plan, run, reports);
+  add_way_back(rooms, plan, run, reports, account.file_bytes());
   const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
   const CutShape& shape = run.cuts().shape();
   // One sender may supply several feeds in step, so all that are connected go by the same front.

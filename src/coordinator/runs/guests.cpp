@@ -191,6 +191,7 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
 
 std::set<LogId> outputs_past_forced_ends(const Plan& plan, const Graph& graph, const Plan& host) {
   std::set<LogId> outputs;
+  if (!why_host_is_lost(plan, host).empty()) return outputs;  // It has failed, and computes nothing any more.
   for (const ForcedEnds& forced : plan.as_guest.forced) {
     const std::vector<Round> by_node = rounds_allowed(plan, graph, host, forced);
     for (const auto& [log, later_epochs] : forced.outputs) {

@@ -144,6 +144,7 @@ RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports&
                          const RoomClaims& own)
     : plan_(plan),
       reports_(reports),
+      file_bytes_(claims.file_bytes),
       all_(std::move(claims.all)),
       earlier_(std::move(claims.earlier)),
       checkpoint_bytes_(checkpoint_bytes(plan, graph)) {

@@ -28,6 +28,7 @@ void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
 struct ClaimsAround {
   RoomClaims all;      // Of the open runs,
   RoomClaims earlier;  // and of those that began before this one.
+  std::size_t file_bytes = LogTuning{}.file_bytes;
 };
 
 // The account as it bears on one run, in one step. It refers to the plan and the reports.
@@ -39,6 +40,7 @@ class RoomAccount {
   RoomAccount(const Plan& plan, const Graph& graph, const RunReports& reports, ClaimsAround claims,
               const RoomClaims& own);
 
+  double file_bytes() const { return static_cast<double>(file_bytes_); }
   const RoomClaim& of_others(MachineId id) const { return others_[id]; }
   // What the run's logs must leave free there, and what its other writers must.
   double left_by_feeds(MachineId id) const { return std::max(left_by_logs(id), earlier_[id].vital_bytes); }
@@ -60,6 +62,7 @@ class RoomAccount {
 
   const Plan& plan_;
   const RunReports& reports_;
+  std::size_t file_bytes_;
   RoomClaims all_;
   RoomClaims earlier_;
   RoomClaims others_;

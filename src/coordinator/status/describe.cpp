@@ -102,8 +102,9 @@ std::string way_to_replace(const Plan& plan, const LogLayout& log) {
   for (const Rounds span : kept.runs()) {
     const RoundSet lost = log.lost.within(span);
     if (lost.empty() || commands.size() == kMostNamed) continue;
-    commands.push_back(fmt::format("`tidelock replay --run {0} --from {1} --to {2} --name {0}-{1}`", plan.name,
-                                   lost.next(0), lost.end()));
+    const bool is_being_trimmed = plan.options.retain != kForever && span.end == kForever && lost.next(0) == span.first;
+    commands.push_back(fmt::format("`tidelock replay --run {0}{1} --to {2} --name {0}-to-{2}`", plan.name,
+                                   is_being_trimmed ? "" : fmt::format(" --from {}", lost.next(0)), lost.end()));
   }
   return fmt::format("; a plugin's output is never made again in place, so make it under a new name with {}",
                      fmt::join(commands, " and "));

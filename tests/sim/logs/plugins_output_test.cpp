@@ -91,7 +91,7 @@ struct PluginsOutput : SmallRun {
   void expect_all_lost() {
     EXPECT_TRUE(log(kOutput).lost.covers({0, kEnd})) << log(kOutput).lost.to_string();
     EXPECT_THAT(status().problems,
-                Contains(HasSubstr("`tidelock replay --run pair --from 0 --to 2032 --name pair-0`")));
+                Contains(HasSubstr("`tidelock replay --run pair --from 0 --to 2032 --name pair-to-2032`")));
     expect_nothing_replaced();
   }
 };

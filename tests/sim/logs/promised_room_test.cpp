@@ -45,9 +45,9 @@ TEST_F(PromisedRoom, ARetentionThatTheDisksCannotHoldIsRefused) {
 
 // Bug: 1602
 TEST_F(PromisedRoom, ARetentionMustFitAsWholeCopiesAndThenOutlastsTheLossOfOneOfFive) {
-  add("abcde", 80);
-  EXPECT_THAT(refusal_of("sky", retaining(80)), HasSubstr("on the 4 machines that a failure would leave"));
-  const RunId sky = record("sky", retaining(32));
+  add("abcde", 48);
+  EXPECT_THAT(refusal_of("sky", retaining(48)), HasSubstr("on the 4 machines that a failure would leave"));
+  const RunId sky = record("sky", retaining(24));
   world.run_for(2s);
   switch_off({4});
   world.run_for(100s);

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 
-from support.lab import F, Lab, feed, log_files, need, power_off, until
+from support.lab import F, Lab, feed, log_files, need, power_off, status, until
 
 STAGE = """#include <tidelock/stage.hpp>
 struct Sound : tidelock::Stage {
@@ -70,8 +70,9 @@ with Lab() as c:
         words = command.split()
         done = c(*words)
         assert done.returncode == 0, done.stderr
-        begin, end = (int(words[words.index(option) + 1]) for option in ("--from", "--to"))
-        again = c("read", "out", "--run", words[-1], "--from", begin, "--to", end).stdout
+        output = status(c, words[-1])["outputs"][0]
+        begin = max(output["first"], int(words[words.index("--from") + 1]) if "--from" in words else 0)
+        again = c("read", "out", "--run", words[-1], "--from", begin).stdout
         made |= {begin + at // 4: again[at:at + 4] for at in range(0, len(again), 4)}
     assert b"".join(made[round] for round in range(1700, 2600)) == pinned
     begin = min(round for round in made if round > 2700)
