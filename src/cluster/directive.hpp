@@ -95,8 +95,7 @@ struct RunDirective {
   Round array_round = 0;                     // See coordinator/feeds/silences.hpp.
   bool stands = false;  // Work that should move does not, on this machine; see coordinator/runs/standstills.hpp.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, array_round,
-            stands)
+            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, array_round, stands)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -110,7 +110,8 @@ std::string way_to_replace(const Plan& plan, const LogLayout& log) {
                      fmt::join(commands, " and "));
 }
 
-void list_log_problems(const Plan& plan, const RunReports& reports, const RunSteering& run, LogId log, const LogCount& count, Status& status) {
+void list_log_problems(const Plan& plan, const RunReports& reports, const RunSteering& run, LogId log,
+                       const LogCount& count, Status& status) {
   const LogLayout& layout = plan.logs[log];
   const auto problem = [&](const std::string& text) { status.add_problem(Topic::logs, layout.title() + " " + text); };
   if (!layout.lost.empty()) {

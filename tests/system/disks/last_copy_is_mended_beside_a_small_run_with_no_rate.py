@@ -11,6 +11,7 @@ import subprocess
 import sys
 
 from support.lab import GRAPH, F, Lab, bytes_in, need, said, status, until
+from support.lab.small_disks import submit_and_shrink
 
 if not os.environ.get("OWN_MOUNTS"):
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
@@ -22,7 +23,7 @@ with Lab() as lab:
 
     def submit(name, text, *options):
         lab.graph.write_text(text)
-        done = lab("submit", lab.graph, "--name", name, "--machines", len(lab.procs) - 1, *options)
+        done = submit_and_shrink(lab, lab.graph, "--name", name, "--machines", len(lab.procs) - 1, *options)
         need(done.returncode == 0, said(done))
 
     def free_mib():

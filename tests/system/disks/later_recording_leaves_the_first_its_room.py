@@ -3,6 +3,7 @@
 
 On disks of 600 MiB, `sky` retains 300 MiB. Then `scan` is submitted, which is to record 450 MiB, and is fed for as
 long as it takes anything. Then `sky` is fed 400 MiB.
+That is refused, so the disks are larger for a moment.
 
 Right: all of that is acknowledged. Seen: `scan` takes the room that `sky` had claimed, and `sky` stands for good short
 of its retention, so it never trims. With --control `scan` has no last round, and is fed the same: then it gives way.
@@ -18,6 +19,7 @@ import sys
 import time
 
 from support.lab import GRAPH, F, Lab, T, feed, need, said, status, until
+from support.lab.small_disks import submit_and_shrink
 
 FRAME = 32768
 IN_A_MIB = (1 << 20) // FRAME
@@ -31,7 +33,7 @@ with Lab() as lab:
         need(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "d", disk]).returncode == 0, "mount")
 
     def submit(name, *options):
-        done = lab("submit", lab.graph, "--name", name, "--machines", 3, *options)
+        done = submit_and_shrink(lab, lab.graph, "--name", name, "--machines", 3, *options)
         need(done.returncode == 0, said(done))
 
     def takes(run, mib, patience_s):
@@ -57,6 +59,8 @@ with Lab() as lab:
         need(takes("sky", 1, 30), "sky takes nothing")
         if "output" in sys.argv:
             lab.graph.write_text(GRAPH + f"frame = {FRAME}\n")
+        refused = lab("submit", lab.graph, "--name", "scan", "--rounds", 450 * IN_A_MIB)
+        assert refused.returncode == 2 and "together with run sky" in said(refused), said(refused)
         submit("scan", "--rate", 3000, *([] if "--control" in sys.argv else ["--rounds", 450 * IN_A_MIB]))
         if "output" in sys.argv:
             feed(lab, bytes(F * (450 * IN_A_MIB - 100)), 0, "--run", "scan")

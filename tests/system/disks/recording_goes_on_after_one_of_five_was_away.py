@@ -17,6 +17,7 @@ import sys
 import time
 
 from support.lab import GRAPH, F, Lab, T, need, said, status, until
+from support.lab.small_disks import submit_and_shrink
 
 FRAME = 32768
 IN_A_MIB = (1 << 20) // FRAME
@@ -30,7 +31,7 @@ with Lab() as lab:
         need(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m,mode=700", "d", disk]).returncode == 0, "mount")
 
     def submit(name, *options):
-        done = lab("submit", lab.graph, "--name", name, "--machines", 5, *options)
+        done = submit_and_shrink(lab, lab.graph, "--name", name, "--machines", 5, *options)
         need(done.returncode == 0, said(done))
 
     def takes(run, first_mib, mib, patience_s):
