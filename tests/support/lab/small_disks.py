@@ -1,4 +1,4 @@
-"""Runs that are short of room. `submit` refuses those, so their disks shrink afterwards, as if others wrote there."""
+"""Runs that are short of room. `submit` refuses those, so they must come to be short afterwards."""
 import shutil
 import subprocess
 from pathlib import Path
@@ -27,3 +27,12 @@ def submit_and_shrink(lab: Any, *words: Any) -> Any:
         resize(disk, size)
     need(until(lambda: (free := free_bytes()) and max(free) < 1 << 39), "the agents miss that their disks shrank")
     return done
+
+
+def submit_and_then_retain(lab: Any, *words: Any) -> Any:
+    """For checkpoints so large that their room could not be taken back. A run that is to keep less is never refused."""
+    if "--retain" in words:
+        at = words.index("--retain")
+        need(lab("submit", *words[:at], *words[at + 2:]).returncode == 0, "submit")
+        need(until(lambda: (seen := lab.status()) and seen["state"] != "starting"), "it does not start")
+    return lab("submit", *words)

@@ -8,7 +8,7 @@ RunSteering::trim (coordinator/runs/run_steering.cpp) trims an output past the l
 # Bug: 817
 import sys
 from support.lab import *
-from support.lab.small_disks import submit_and_shrink
+from support.lab.small_disks import submit_and_then_retain
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, size = 4000, "400m" if "roomy" in sys.argv else "24m"
 with Lab() as c:
@@ -16,7 +16,7 @@ with Lab() as c:
     disks = [c.root / f"m{i}" for i in range(3)]
     for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "disk", disk]).returncode == 0, "mount")
     try:
-        c.cluster(3); r = submit_and_shrink(c, c.graph, "--machines", 3, "--rounds", N, "--retain", 1000); need(r.returncode == 0, r.stderr)
+        c.cluster(3); r = submit_and_then_retain(c, c.graph, "--machines", 3, "--rounds", N, "--retain", 1000); need(r.returncode == 0, r.stderr)
         feed(c, os.urandom(N * F), 0)
         ok = until(lambda: time.sleep(1) or c.status()["state"] == "done", 70); need(ok, "not done"); time.sleep(4); x = c.status()
         print(x["state"], [(l["first"], l.get("saved", l.get("acked"))) for l in x["inputs"] + x["outputs"]], x["problems"])

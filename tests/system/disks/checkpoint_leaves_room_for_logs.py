@@ -10,7 +10,7 @@ CheckpointStore::write (checkpoint/checkpoint_store.cpp) let a checkpoint of any
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
-from support.lab.small_disks import submit_and_shrink
+from support.lab.small_disks import submit_and_then_retain
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, FREE = 1000, 17 if "second" in sys.argv else 9
@@ -20,7 +20,7 @@ with Lab() as c:
     for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", "size=160m,mode=700", "disk", disk]).returncode == 0, "mount")
     try:
         for disk in disks: need(sp.run(["fallocate", "-l", f"{160 - FREE}M", disk / "other"]).returncode == 0, "fallocate")
-        c.cluster(3); r = submit_and_shrink(c, c.graph, "--machines", 3, "--synthetic", 1, "--rounds", N, *["--retain", 300] * ("second" in sys.argv)); need(r.returncode == 0, r.stderr)
+        c.cluster(3); r = submit_and_then_retain(c, c.graph, "--machines", 3, "--synthetic", 1, "--rounds", N, *["--retain", 300] * ("second" in sys.argv)); need(r.returncode == 0, r.stderr)
         last, since, x = None, time.time(), None
         while time.time() < since + 40 and not (x and x["state"] == "done"):
             time.sleep(1); need(x := until(c.status), "status")

@@ -11,7 +11,7 @@ checkpoint makes them so again, and nothing can be trimmed to make room."""
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
-from support.lab.small_disks import submit_and_shrink
+from support.lab.small_disks import submit_and_then_retain
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 N, size = 6000, "400m" if "roomy" in sys.argv else "24m"
@@ -20,7 +20,7 @@ with Lab() as c:
     disks = [c.root / f"m{i}" for i in range(3)]
     for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "disk", disk]).returncode == 0, "mount")
     try:
-        c.cluster(3); r = submit_and_shrink(c, c.graph, "--machines", 3, "--synthetic", 1, "--rounds", N, *["--retain", 1000] * ("no-retain" not in sys.argv)); need(r.returncode == 0, r.stderr)
+        c.cluster(3); r = submit_and_then_retain(c, c.graph, "--machines", 3, "--synthetic", 1, "--rounds", N, *["--retain", 1000] * ("no-retain" not in sys.argv)); need(r.returncode == 0, r.stderr)
         last, since, x = None, time.time(), None
         while time.time() < since + 30 and not (x and x["state"] == "done"):
             time.sleep(1); need(x := until(c.status), "status")

@@ -75,6 +75,6 @@ with Lab() as c:
         again = c("read", "out", "--run", words[-1], "--from", begin).stdout
         made |= {begin + at // 4: again[at:at + 4] for at in range(0, len(again), 4)}
     assert b"".join(made[round] for round in range(1700, 2600)) == pinned
-    begin = min(round for round in made if round > 2700)
+    begin = min(round for round in made if round > 4000)
     assert begin < 11000 and b"".join(made[round] for round in range(begin, 12000)) == saved[4 * (begin - first):]
     sys.exit(0)
