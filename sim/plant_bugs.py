@@ -221,7 +221,7 @@ SOURCES_BUGS = {
     "flag what a machine offers": (
         "agent/sources/collector.cpp", "offered = std::min(offered, supplier.first_offered(lacking));", ""),
     "do not await a machine that is away": (
-        "agent/sources/supplier.hpp", "unanswered_for_ >= hold_;", "unanswered_for_ >= hold_ / 20;"),
+        "agent/sources/supplier.cpp", "unanswered_for_ += time;", "unanswered_for_ += 20 * time;"),
     "take a frozen receiver for a closed one": (
         "agent/sources/supplier.cpp", "news.reception == Reception::closed ? heard_end", "news.reception <= Reception::absent ? heard_end"),
     "vouch for flags as for samples": (

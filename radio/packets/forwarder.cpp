@@ -77,7 +77,8 @@ std::optional<Round> Forwarder::round_to_claim() {
 }
 
 void Forwarder::send() {
-  if (std::exchange(heard_end_, backlog_.end()) != backlog_.end()) heard_at_ = view_.loop().now();
+  if (std::exchange(heard_end_, backlog_.end()) != backlog_.end() || quarantine_.awaits_judgement())
+    heard_at_ = view_.loop().now();
   on_scanned();
   const Round seasoned = std::exchange(seasoned_, backlog_.ready());
   if (lacks_end_) return catch_up();
@@ -126,6 +127,7 @@ bool Forwarder::is_behind_log() const {
 // claims the log's next round, for as long as they keep coming. Flags that it has too, or would have,
 // may be a faster receiver's. Those that stand where it has had samples are not.
 void Forwarder::show_life(Round log_end) {
+  if (!reader_.busy() && quarantine_.awaits_judgement()) return claim_after_flags(log_end);
   const std::optional<Round> sound = backlog_.last_sound_round();
   if (reader_.busy() || !sound || *sound < showed_life_at_ || *sound >= log_end) return;
   showed_life_at_ = std::max(backlog_.ready(), *sound + 1);
