@@ -121,6 +121,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [A feed that waits keeps the sky](observatory/a-feed-that-waits.md)
 - [The head pulls the samples, and alone flags](observatory/the-collector.md)
 - [The list of receivers](observatory/the-list-of-receivers.md)
+- [Where samples wait](observatory/where-samples-wait.md)
 - [The defaults of a night](observatory/defaults-of-a-night.md)
 
 **Archives**
@@ -898,6 +899,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md)
 - [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
 - [2305: Status and orders wait for an epoch that never comes](bugs/2305-status-waits-for-an-epoch-that-never-comes.md)
+- [2501: A receiver was deaf once its interface had been made again](bugs/2501-deaf-after-a-new-interface.md)
+- [2548: A receiver advised the buffer that it had](bugs/2548-advice-that-changes-nothing.md)
 - [2517: An etcd with logins is never compacted](bugs/2517-etcd-with-logins-is-never-compacted.md)
 - [2540 to 2545: Six small faults of deployment](bugs/2540-six-faults-of-deployment.md)
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)

@@ -13,10 +13,14 @@ exit 0. That of an open bug has one of these lines, and a row in the README's kn
 A line such as "# Cases: drain, MODE=stop" makes one more test of each case. "# Cores: 4" is as in any other script.
 One with the line "# Also under ASan" is run by `make asan` too.
 Under CTest, the CPU time and wall time of each test that passes are added to times.txt in the build, for tools/costs.py."""
+import contextlib
+import fcntl
 import os
 import re
+import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -64,6 +68,18 @@ def main(script, *cases):
     return SKIPPED
 
 
+def free_rings():
+    """Killed receivers leave their rings for the machine's next start, which a scratch folder never has."""
+    for memory in Path("/dev/shm").glob(f"tidelock-{os.geteuid()}-*"):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            owner = (memory / "folder").readlink()
+            if owner.is_relative_to(tempfile.gettempdir()) and not owner.exists():
+                lock = os.open(memory, os.O_RDONLY)
+                stack.callback(os.close, lock)
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Its users hold it shared.
+                shutil.rmtree(memory)
+
+
 def record_times(name, wall_s):
     used = os.times()
     with open(Path(os.environ["TIDELOCK_BUILD"]) / "times.txt", "a") as times:
@@ -73,6 +89,7 @@ def record_times(name, wall_s):
 if __name__ == "__main__":
     name, began = os.environ.pop("TIDELOCK_TEST", None), time.monotonic()
     code = main(*sys.argv[1:])
+    free_rings()
     if name and code == 0:
         record_times(name, time.monotonic() - began)
     sys.exit(code)

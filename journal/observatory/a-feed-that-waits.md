@@ -9,7 +9,7 @@ Each wait is needed for a right answer. But it cost the sky in two ways: no rece
 
 **The wait belongs to the log, and not to the samples.** A packet's stamp says which round it is for, whatever the log's end turns out to be. So a receiver needs no end until it sends.
 
-1. **A live receiver runs while its feed is closed** (`cluster/live_receiver`, `agent/sources`). That is a command with `receive` and `--listen`, and no `{from}`. It starts once the feed has been closed for a second, so an ordinary failover is as it was.
+1. **A live receiver runs while its feed is closed** (`agent/sources`). That is a command with `receive` and `--listen`, and no `{from}`. It starts once the feed has been closed for a second, so an ordinary failover is as it was.
    It counts from the tail's first round, and passes over what the log has once the log says so.
 2. **The coordinator keeps as many on live machines as if the feed were open** (`standbys.cpp`). They are standbys, and none loses its place while the feed waits. When it opens, the usual rules send the head to whoever has the next rounds.
    Nobody gives an outage up while the feed is closed, or before the cluster has had time for that move.

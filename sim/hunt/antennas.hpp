@@ -1,5 +1,5 @@
 // Plays the commands that a scenario's feeds name. Each start but a recording's has bytes of its own, and every
-// frame says which round it was made for. A feed that has a receiver gets packets instead; see cluster/sky.hpp.
+// frame says which round it was made for. A feed that has a receiver gets packets instead; see sim/cluster/sky.hpp.
 #pragma once
 
 #include "cluster/sim_cluster.hpp"

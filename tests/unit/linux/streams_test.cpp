@@ -328,5 +328,24 @@ TEST_F(Stream, AnOldSpoolBecomesAClosedStreamAndAnEarlierCommandsSamplesAreOnlyK
   EXPECT_TRUE(fs::is_empty(folder.path / run_folder(kRun) / "spools"));
 }
 
+// The name, checksum and index are those of a file that 0327ea23 wrote. Its samples count their rounds.
+TEST_F(Stream, APieceThatAnEarlierReleaseWroteIsReadWhole) {
+  using namespace std::string_literals;
+  std::string samples;
+  for (std::uint32_t round = 5528; round < 5653; ++round) {
+    const std::array word{static_cast<char>((round & 0x7fU) | 1U), static_cast<char>(round >> 8U), '\0', '\0'};
+    for (int count = 0; count < 256; ++count) samples.append(word.data(), word.size());
+  }
+  folder.put(run_folder(kRun) + "/spools/0-1799545535172071/e4ddedaa48775366-5660672-5788672-30",
+             "2c19df7f0000000d\x91\x91\x92\xce\x00\x56\x60\x00\xce\x00\x58\x54\x00"s + samples);
+  start_agent();
+  id = agent->list().at(0);
+  EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 0, {5'660'672, 5'788'672}}}));
+  const auto spans = await<std::vector<SampleSpan>>(loop, [&](auto done) { agent->read(id, {0, kForever}, done); });
+  ASSERT_EQ(spans.size(), 1);
+  EXPECT_EQ(spans[0].first, 5'660'672);
+  EXPECT_TRUE(spans[0].values.text() == samples);
+}
+
 }  // namespace
 }  // namespace tidelock
