@@ -1,6 +1,6 @@
 # 1393: a weighted mean of very short integrations is low
 
-**Open.** For integrations of `n` spectra it is low by up to 2/`n`: 1.6% at the shortest, and a millionth at six seconds. This remains of [1386](1386-small-errors-of-the-science.md).
+**How it showed.** For integrations of `n` spectra it is low by up to 2/`n`: 1.6% at the shortest, and a millionth at six seconds. This remains of [1386](1386-small-errors-of-the-science.md).
 
 **Cause.** [The weights](../observatory/weights-and-feed-angles.md) come from the same samples as the values.
 
@@ -19,6 +19,9 @@ No weight can both be that formula and be free of the bias, so the change was un
 The second is worse than the bug wherever the band is not flat. The third cures it, but a span has no integration before its first, so it fails `times_and_frequencies_test.py`: a second correlation is no longer what the night gave. Both were undone.
 Of weights made from the value's own powers and product, only one that grows with the coherence has no bias, and that would favour interference.
 The bias is the same share of every weak source, so a weak calibrator that is averaged in the same way takes it out.
+
+**Fix.** `ms` and Python refuse integrations of under 400 spectra, where the bias would pass 0.5%. `--plain-weights` takes no weight from the samples at all, and so has no bias.
+It is not the default, and is not chosen silently for short integrations, since its weights are the inverse of the variance only for inputs at their nominal power.
 
 **Test.** `radio/tests/system/correlator/weighted_mean_is_not_low.py`.
 

@@ -10,8 +10,11 @@
 
 **What else was considered.** To check for room alone does nothing for SIGKILL. To publish a copy after each write would leave the working folder behind at every Ctrl-C, and lose casacore's lock. casacore drops the dot that begins a relative path, so it is given a whole one.
 
-**Cost.** About 80 links and copies for each integration: 310 small ones took 3.5 to 4.3 s on a busy host, and 1.4 to 1.6 s before. SIGKILL may leave a hidden `.NAME.writing`. NFS cannot swap names, and was at first written in place, which ruined 16 sets of 24. There the swap takes three steps, and a kill between them leaves the whole set as `NAME.moved`. That was tried with the call refused, and not on NFS itself. A file system with no hard links is still written in place. A set is synced only when it is closed, so a power cut can still spoil an open one.
+**Cost.** About 80 links and copies for each integration: 310 small ones took 3.5 to 4.3 s on a busy host, and 1.4 to 1.6 s before. SIGKILL may leave a hidden `.NAME.writing`. NFS cannot swap names, and was at first written in place, which ruined 16 sets of 24. There the swap takes three steps, and a kill between them leaves the whole set as `NAME.moved`. That was tried with the call refused, and not on NFS itself. A file system with no hard links is still written in place.
 
-**Test.** `radio/tests/system/correlator/set_survives_a_full_disk.py`
+**A power cut** could still spoil an open set, which was synced only when it was closed. Now whatever takes the name is synced first, and the swap is synced before the other copy is changed.
+`syncfs` would be one call, but would wait for the agents' logs on the same disk. The test checks the order of the calls, and cuts no power.
+
+**Test.** `radio/tests/system/correlator/set_survives_a_full_disk.py`, and `radio/tests/system/correlator/open_set_is_synced_before_it_takes_the_name.py`.
 
 **Found by** a tester of the clients and connectors.

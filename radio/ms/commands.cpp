@@ -213,6 +213,8 @@ Action define_ms(CLI::App& app) {
                  "Flag an input's channel in an integration if more than this share of it was saturated")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1.0));
+  app.add_flag("--plain-weights", options->flagging.plain_weights,
+               "Weigh by good seconds alone, and not by the inputs' powers; very short integrations need it");
   return [options] { return options->graph.empty() ? export_run(*options) : export_standard_input(*options); };
 }
 

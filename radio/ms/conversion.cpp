@@ -31,7 +31,9 @@ std::vector<double> weigh_inputs(const Correlator& correlator, const Integration
     for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
       const Reception own = integration.reception(channel, input);
       factors[input * correlator.output_channels + channel] =
-          at_edge || flagging.is_too_saturated(own) || own.power() == 0 ? 0 : independent / own.power();
+          at_edge || flagging.is_too_saturated(own) || own.power() == 0
+              ? 0
+              : independent / (flagging.plain_weights ? 1 : own.power());
     }
   }
   return factors;
@@ -95,6 +97,15 @@ void fill_rows(const Correlator& correlator, const Integration& integration, con
 }
 
 }  // namespace
+
+void check_weights(const Correlator& correlator, const Flagging& flagging) {
+  constexpr Round kFewestSpectra = 400;
+  const Round spectra = correlator.integration_rounds * kSpectraPerRound / correlator.transform.cell_rounds();
+  insist(flagging.plain_weights || spectra >= kFewestSpectra,
+         fmt::format("an integration has only {} spectra, so a mean by their weights would be {:.1f}% low; integrate "
+                     "over {} or more, or give --plain-weights (in Python, plain_weights=True)",
+                     spectra, 200 / static_cast<double>(spectra), kFewestSpectra));
+}
 
 MeasurementSet::Description describe(const Correlator& correlator) {
   MeasurementSet::Description description = {

@@ -12,11 +12,17 @@ struct Flagging {
   // Saturated spectra are in no sum, but leaving out the largest values makes the rest too small. An input's channel
   // is flagged for a whole integration if more than this share of it was saturated.
   double max_saturated = 0.001;
+  // Ends the bias of short integrations, by weights that go by good seconds alone. Off, since those are the inverse of
+  // the variance only for inputs at their nominal power. See journal/bugs/1393-weighted-mean-is-low.md.
+  bool plain_weights = false;
 
   bool is_too_saturated(const Reception& own) const {
     return static_cast<double>(own.saturated) > max_saturated * static_cast<double>(own.good + own.saturated);
   }
 };
+
+// Weights that come from a value's own n spectra make a weighted mean low by 2 / n. Throws BadInput beyond 0.5%.
+void check_weights(const Correlator& correlator, const Flagging& flagging);
 
 MeasurementSet::Description describe(const Correlator& correlator);
 

@@ -56,6 +56,7 @@ Exporter::Exporter(Correlator correlator, const Graph& graph, Options options)
       integrations_(correlator_) {
   insist(is_by_scan() || options_.path.find("{field}") == std::string::npos,
          "a field may have several scans, so put {scan} in the name too");
+  check_weights(correlator_, options_.flagging);
   insist_is_free(options_.path);
 }
 
@@ -86,8 +87,9 @@ void Exporter::add(ByteView frame) {
 
 // Sets of one scan have the same rows if they have the same recipe.
 std::string Exporter::recipe() const {
-  return fmt::format("run {:x} --output {} --flag-edges {} --max-saturated {}", options_.id, correlator_.output,
-                     options_.flagging.edge_channels, options_.flagging.max_saturated);
+  return fmt::format("run {:x} --output {} --flag-edges {} --max-saturated {}{}", options_.id, correlator_.output,
+                     options_.flagging.edge_channels, options_.flagging.max_saturated,
+                     options_.flagging.plain_weights ? " --plain-weights" : "");
 }
 
 std::optional<Rounds> Exporter::rounds_in_own(const std::string& path) const {

@@ -19,14 +19,41 @@ bool is_rewritten(const fs::path& file) {
   return table == "FIELD" || table == "HISTORY" || table == "OBSERVATION";
 }
 
+Fd open_to_sync(const fs::path& path) {
+  return Fd(or_fail(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()));
+}
+
+void sync(const fs::path& path) { or_fail(fsync(open_to_sync(path).get()), "sync " + path.string()); }
+
+// All the writing is begun first, so that one commit of the file system's journal covers most of it. Only a new set has
+// changes in its other tables.
+void sync_tree(const fs::path& set, bool is_new) {
+  std::vector<fs::path> changed;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(set)) {
+    const fs::path file = entry.path().lexically_relative(set);
+    if (!is_new && !entry.is_directory() && file.has_parent_path() && !is_rewritten(file)) continue;
+    sync_file_range(open_to_sync(changed.emplace_back(entry)).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+  for (const fs::path& path : changed) sync(path);
+  sync(set);
+}
+
 // NFS cannot do that in one step. There the set has another name for a moment, but is whole.
-void swap_names(const fs::path& set, const fs::path& other) {
+void exchange(const fs::path& set, const fs::path& other) {
   if (renameat2(AT_FDCWD, set.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE) == 0) return;
   fs::path moved = set.string() + ".moved";
   for (int count = 2; fs::exists(moved); ++count) moved = set.string() + ".moved" + std::to_string(count);
   fs::rename(set, moved);
   fs::rename(other, set);
   fs::rename(moved, other);
+}
+
+// What loses the name is changed next, so the swap must be on the disk by then.
+void swap_names(const fs::path& set, const fs::path& other) {
+  const bool is_new = !fs::exists(set);
+  sync_tree(other, is_new);
+  is_new ? fs::rename(other, set) : exchange(set, other);
+  sync(set.parent_path());
 }
 
 bool can_link(const fs::path& scratch) {
@@ -69,9 +96,8 @@ void StandIn::take_its_place() const {
 
 void StandIn::during(const std::function<void()>& write) {
   if (aside_ == set_) return write(), lock();
-  const bool is_new = !fs::exists(set_);
   try {
-    if (!is_new) take_its_place();
+    if (fs::exists(set_)) take_its_place();
     write();
     lock();
   } catch (const std::exception&) {
@@ -79,7 +105,6 @@ void StandIn::during(const std::function<void()>& write) {
     fs::remove_all(aside_, ignored);
     throw;
   }
-  if (is_new) return fs::rename(aside_, set_);
   swap_names(set_, aside_);
   fs::remove_all(aside_);
 }

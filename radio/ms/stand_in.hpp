@@ -1,6 +1,7 @@
 // A Measurement Set is many files, which fit each other only between two writes. So for the time of a write it is moved
 // aside, and a stand-in takes its name: a copy of its headers, with links to its data, which is only ever added to.
-// If the write is killed, or fills the disk, the stand-in is the set as it was.
+// If the write is killed, or fills the disk, the stand-in is the set as it was. Each is synced before it takes the
+// name, so that holds for a power cut too.
 // Other programs are locked out of both while this lives. casacore's own lock would not do: it writes the count of rows
 // into the file that it locks, so the two could not share that.
 #pragma once

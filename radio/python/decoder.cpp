@@ -24,8 +24,13 @@ py::array_t<T> to_numpy(std::vector<T>& values) {
 
 class Decoder {
  public:
-  Decoder(radio::Correlator correlator, Round first_kept)
-      : correlator_(std::move(correlator)), integrations_(correlator_), first_kept_(first_kept) {}
+  Decoder(radio::Correlator correlator, Round first_kept, bool plain_weights)
+      : correlator_(std::move(correlator)),
+        integrations_(correlator_),
+        first_kept_(first_kept),
+        flagging_{.plain_weights = plain_weights} {
+    radio::check_weights(correlator_, flagging_);
+  }
 
   Round first_kept() const { return first_kept_; }
 
@@ -64,7 +69,7 @@ class Decoder {
       const radio::Integration* integration = integrations_.add(frames.first(correlator_.frame_bytes));
       frames = frames.subspan(correlator_.frame_bytes);
       if (integration == nullptr || integration->scan.intent == radio::Intent::idle) continue;
-      radio::convert(correlator_, *integration, {}, moment);
+      radio::convert(correlator_, *integration, flagging_, moment);
       return integration;
     }
     return nullptr;
@@ -73,18 +78,19 @@ class Decoder {
   const radio::Correlator correlator_;
   radio::Integrations integrations_;
   const Round first_kept_;
+  const radio::Flagging flagging_;
 };
 
-std::unique_ptr<Decoder> of_graph(const std::string& path, const std::string& first_bytes) {
+std::unique_ptr<Decoder> of_graph(const std::string& path, const std::string& first_bytes, bool plain_weights) {
   radio::Label label;
   first_bytes.copy(reinterpret_cast<char*>(&label), sizeof label);
-  return std::make_unique<Decoder>(radio::Correlator::that_made(label, load_graph(path).graph), 0);
+  return std::make_unique<Decoder>(radio::Correlator::that_made(label, load_graph(path).graph), 0, plain_weights);
 }
 
-std::unique_ptr<Decoder> of_run(ClusterLocation& cluster, const std::string& output) {
+std::unique_ptr<Decoder> of_run(ClusterLocation& cluster, const std::string& output, bool plain_weights) {
   const DescribedRun run = DescribedRun::at(cluster);
   radio::Correlator correlator = radio::Correlator::in(run.graph, output);
-  return std::make_unique<Decoder>(std::move(correlator), run.first_kept(output));
+  return std::make_unique<Decoder>(std::move(correlator), run.first_kept(output), plain_weights);
 }
 
 }  // namespace

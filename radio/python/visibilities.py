@@ -43,35 +43,35 @@ class Visibilities:
         return data[..., [self.products.index(product[::-1]) for product in self.products]].conj()
 
 
-def decode(graph: Any, frames: np.ndarray | bytes) -> Visibilities:
+def decode(graph: Any, frames: np.ndarray | bytes, *, plain_weights: bool = False) -> Visibilities:
     """The whole integrations in frames of one of a graph's outputs, which may begin with any round."""
     raw = np.frombuffer(np.ascontiguousarray(frames) if isinstance(frames, np.ndarray) else frames, np.uint8)
     with graph_file(graph) as path:
-        decoder = _native.Decoder.of_graph(path, raw[:128].tobytes())
+        decoder = _native.Decoder.of_graph(path, raw[:128].tobytes(), plain_weights)
     return _label(decoder, decoder.add(raw))
 
 
 def read(cluster: Any, output: str = "visibilities", start: int | None = None, stop: int | None = None, *,
-         run: str | None = None) -> Visibilities:
+         run: str | None = None, plain_weights: bool = False) -> Visibilities:
     """Those in the output's rounds from `start` up to `stop`: by default, in all that is saved now."""
-    decoder, moments = _open(cluster, output, start, stop, run, wait=stop is not None)
+    decoder, moments = _open(cluster, output, start, stop, run, plain_weights, wait=stop is not None)
     return _label(decoder, list(moments))
 
 
 def follow(cluster: Any, output: str = "visibilities", start: int | None = None, stop: int | None = None, *,
-           run: str | None = None) -> Iterator[Visibilities]:
+           run: str | None = None, plain_weights: bool = False) -> Iterator[Visibilities]:
     """Yields each integration as it is saved, through any failure, until `stop` or the run's end."""
-    decoder, moments = _open(cluster, output, start, stop, run, wait=True)
+    decoder, moments = _open(cluster, output, start, stop, run, plain_weights, wait=True)
     return (_label(decoder, [moment]) for moment in moments)
 
 
-def _open(cluster: Any, output: str, start: int | None, stop: int | None, run: str | None,
+def _open(cluster: Any, output: str, start: int | None, stop: int | None, run: str | None, plain_weights: bool,
           wait: bool) -> tuple[Any, Iterator[dict]]:
     def moments() -> Iterator[dict]:
         while (rows := reader.next()) is not None:
             yield from decoder.add(rows)
     location = cluster._of(run)
-    decoder = _native.Decoder.of_run(location, output)
+    decoder = _native.Decoder.of_run(location, output, plain_weights)
     reader = location.reader(output, False, decoder.first_kept if start is None else start, stop, wait)
     if start is None:
         reader.begin_with_what_is_kept()

@@ -31,7 +31,7 @@ class Channels(Scratch):
         array.assert_agrees(records, sums, weights)
         self.assertLess(np.linalg.norm(records["sum"] - sums), 0.01 * np.linalg.norm(sums))
 
-        rows = table(self.export(output), ack=False)
+        rows = table(self.export(output, "--plain-weights"), ack=False)
         self.assertIn(f"ant0: {100 - 100 * weights[0, 0, 0] * array.channels / count:.1f}% was missing", self.said)
         band = table(rows.name() + "/SPECTRAL_WINDOW", ack=False)
         frequencies, width = band.getcell("CHAN_FREQ", 0), band.getcell("CHAN_WIDTH", 0)[0]

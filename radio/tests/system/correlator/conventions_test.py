@@ -101,7 +101,7 @@ class Conventions(Scratch):
         subprocess.run(["g++", "-std=c++17", "-x", "c++", "-", "-o", program, "-lcasa_ms", "-lcasa_tables", "-lcasa_casa"], input=SUMMARY, check=True)
 
         def summary(*options):
-            self.design("--inputs", 2, "--integration", 8, "--simulate", "--site=-30.71,21.44", *options)
+            self.design("--inputs", 2, "--integration", 32, "--simulate", "--site=-30.71,21.44", *options)
             path = self.export(self.simulate(2))
             return subprocess.run([program, path], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
         self.assertRegex(summary(), r"(?s)Observation: MeerKAT.*ant1 +ant1 +1\.0 +m")

@@ -31,7 +31,7 @@ class Instrument(Scratch):
                 ("name,number,x,y,z\n", "a{0},{0},{1},{2},{3}", truth - itrf(*SITE), [site]),
                 ("# observatory=MeerKAT\n# coordsys=XYZ\n", "{1} {2} {3} 1{0} a{0}", truth, [])):
             (self.folder / "layout").write_text(head + "\n".join(line.format(n, *row) for n, row in enumerate(rows)))
-            path = self.observe(1, "--layout", self.folder / "layout", "--integration", 8, *options)
+            path = self.observe(1, "--layout", self.folder / "layout", "--integration", 32, *options)
             antennas = table(path + "/ANTENNA", ack=False)
             np.testing.assert_allclose(antennas.getcol("POSITION"), truth, rtol=0, atol=1e-4, err_msg=head + line)
         self.assertEqual(list(antennas.getcol("DISH_DIAMETER")), [10, 11, 12])

@@ -21,7 +21,8 @@ if not shutil.which("strace") or subprocess.run([sys.executable, "-c", "import c
 
 with Lab() as c:
     def write(name, *before):
-        return subprocess.run([*before, T, "ms", c.graph, "--to", c.root / name], input=output, capture_output=True)
+        return subprocess.run([*before, T, "ms", c.graph, "--to", c.root / name, "--plain-weights"],
+                              input=output, capture_output=True)
 
     first = design(c.graph, "--inputs", 60, "--bandwidth", 64000, "--channels", 8, "--integration", 16, "--simulate")
     output = ok(tl("reference", c.graph, "--rounds", first + 4 * 16, "--output", "visibilities"), "reference")

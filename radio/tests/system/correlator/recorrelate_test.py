@@ -32,7 +32,8 @@ class Recorrelate(Scratch):
         run.wait_for_round(ROUNDS)
 
     def again(self, *span, **options):
-        return [radio.read(self.cluster, run=name) for name in radio.recorrelate(self.cluster, *span, **options)]
+        return [radio.read(self.cluster, run=name, plain_weights=True)
+                for name in radio.recorrelate(self.cluster, *span, **options)]
 
     def test_a_span_at_two_centres_and_4096_channels_is_what_numpy_gives(self):
         self.record()

@@ -67,11 +67,11 @@ class Simulated(Scratch):
         self.assertLess(image.max(), 0.006, "a source that is not in the sky")
 
     def test_a_measurement_set_has_the_weights_times_and_places_of_the_observation(self):
-        records = self.observe(SOURCES, "--inputs 3 --integration 8 --spare-delay 20000", 3)
+        records = self.observe(SOURCES, "--inputs 3 --integration 32 --spare-delay 80000", 3)
         rows = table(self.export(self.output), ack=False)
         antennas = table(rows.name() + "/ANTENNA", ack=False)
         first, second = rows.getcol("ANTENNA1"), rows.getcol("ANTENNA2")
-        weights = records["weight"][np.arange(18) // 6, :, second * (second + 1) // 2 + first] / 128
+        weights = records["weight"][np.arange(18) // 6, :, second * (second + 1) // 2 + first] / 512
         self.assertTrue(weights[0, 0] == 0 < weights[6, 0] < weights[12, 0] == 1)
         exposures = weights * rows.getcol("INTERVAL")[:, None]
         np.testing.assert_allclose(rows.getcol("EXPOSURE"), exposures[:, 0], rtol=1e-12)
@@ -81,7 +81,8 @@ class Simulated(Scratch):
         np.testing.assert_allclose(rows.getcol("WEIGHT_SPECTRUM")[:, :, 0] * both,
                                    np.where(first == second, 1, 2)[:, None] * widths * exposures, rtol=1e-6)
         np.testing.assert_array_equal(rows.getcol("FLAG")[:, :, 0], weights == 0)
-        np.testing.assert_allclose(rows.getcol("TIME"), 61406 * 86400, rtol=0, atol=0.002)
+        middles = (np.arange(18) // 6 + 0.5) * 32 * 50e-6 - 80000 / 40.96e6
+        np.testing.assert_allclose(rows.getcol("TIME"), 61406 * 86400 + middles, rtol=0, atol=1e-4)
         places, advances = antennas.getcol("POSITION"), self.array.advances(*CENTRE, 0)
         np.testing.assert_allclose(rows.getcol("UVW")[:, 2], LIGHT_SPEED * (advances[first] - advances[second]),
                                    atol=1e-4)

@@ -12,7 +12,8 @@ from support.lab import Lab, T, design, ok, sp, tl
 with Lab() as c:
     first = design(c.graph, "--inputs", 2, "--channels", 8, "--integration", 8, "--simulate")
     output = ok(tl("reference", c.graph, "--output", "visibilities", "--rounds", first + 3 * 8), "reference")
-    writers = [c.start(name, [T, "ms", c.graph, "--to", c.root / "night.ms"], stdin=sp.PIPE) for name in "ab"]
+    writers = [c.start(name, [T, "ms", c.graph, "--to", c.root / "night.ms", "--plain-weights"], stdin=sp.PIPE)
+               for name in "ab"]
     time.sleep(1)
     for writer in writers:
         writer.stdin.write(output)

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
-"""The weighted mean of very short integrations should be their plain mean."""
+"""The weighted mean of very short integrations is their plain mean, since `ms` and Python refuse them unless they
+are told to take no weight from the samples."""
 # Bug: 1393
-# Open: always
 import sys
 
 import numpy as np
 
-from radio_support.night import SAMPLES, Night
+from radio_support.night import SAMPLES, Night, connect, radio
+from radio_support.scratch import attempt
 
 ROUNDS = 400
 night = Night()
@@ -15,7 +16,11 @@ try:
     night.begin("--inputs", 2, "--radius", 0.01, "--integration", 8, "--gains", night.write("gains", "all 0-127 0.25"))
     night.observe(ROUNDS, night.noise(ROUNDS * SAMPLES) / 2)
     night.night.wait_for_round(ROUNDS + 90)
-    seen = night.read("dusk")
+    night.assertRaisesRegex(Exception, "plain_weights=True", night.read, "dusk")
+    done = attempt("ms", *night.dusk, "--to", night.new_set())
+    night.assertEqual((done.returncode, "--plain-weights" in done.stderr), (2, True))
+    night.assertEqual(attempt("ms", *night.dusk, "--to", night.new_set(), "--plain-weights").returncode, 0)
+    seen = radio.read(connect(night.night.dir), run="dusk", plain_weights=True)
 finally:
     night.doCleanups()
 flux, weights = seen.data[1:, 1, :, 0].real, seen.weights[1:, 1, :, 0]
