@@ -11,8 +11,8 @@
 #include "cli/common/span_options.hpp"
 #include "core/checksum.hpp"
 #include "linux/cluster/cluster_reader.hpp"
-#include "radio/cli/vdif_flags.hpp"
 #include "radio/correlator/correlator.hpp"
+#include "radio/correlator/dada.hpp"
 #include "radio/correlator/layout.hpp"
 #include "radio/vdif/vdif_writer.hpp"
 
@@ -32,17 +32,19 @@ struct Options {
 struct Antenna {
   std::string name;
   RunId run = 0;  // That logs it.
-  radio::VdifWriter writer;
+  std::optional<radio::VdifWriter> writer = {};
+  std::string dada_header = {};  // In its place, at a rate that VDIF cannot have.
 };
 
-std::vector<Antenna> choose_antennas(const Options& options, const Plan& plan, const Graph& graph) {
+std::vector<Antenna> choose_antennas(const Options& options, const Plan& plan, const Graph& graph, Rounds span) {
   const auto correlator = radio::Correlator::in(graph);
   const std::vector<std::string> names = correlator.input_names();
   std::set<std::size_t> chosen;
   for (const std::string& name : options.antennas) {
     for (const std::size_t input : radio::inputs_named(names, name)) chosen.insert(input);
   }
-  const radio::VdifOptions stream = VdifFlags{}.resolve(graph, 0, 0);
+  const double second_bytes = correlator.observation.bandwidth_hz * sizeof(radio::Sample);
+  const bool fits_vdif = std::fmod(second_bytes, 8) == 0;  // A second is whole frames, and a frame whole words.
   radio::VdifHeader first = radio::VdifHeader::at(correlator.observation.start);
   first.format.parts = correlator.real ? 1 : 2;
   std::vector<Antenna> antennas;
@@ -52,9 +54,13 @@ std::vector<Antenna> choose_antennas(const Options& options, const Plan& plan, c
     if (feed == graph.feeds.end()) throw BadInput(names[input] + " is simulated, so its voltages are not logged");
     const std::optional<Guest>& guest = plan.options.guest;
     first.format.station = input;
-    antennas.push_back({feed->name,
-                        guest && guest->follows(feed->name) ? guest->host : plan.run,
-                        {first, stream.sample_rate * first.format.parts, feed->frame_bytes}});
+    Antenna& antenna =
+        antennas.emplace_back(Antenna{feed->name, guest && guest->follows(feed->name) ? guest->host : plan.run});
+    if (fits_vdif) {
+      antenna.writer.emplace(first, std::llround(second_bytes), feed->frame_bytes);
+    } else {
+      antenna.dada_header = radio::dada_header(correlator, span);
+    }
   }
   return antennas;
 }
@@ -69,6 +75,7 @@ Fd take_folder(const fs::path& folder) {
     throw BadInput(fmt::format("another dump is writing to {}; choose a new folder", folder.string()));
   for (const fs::path& file : fs::directory_iterator(folder)) {
     if (file.extension() == ".vdif") throw BadInput(folder.string() + " has VDIF files already; choose a new folder");
+    if (file.extension() == ".dada") throw BadInput(folder.string() + " has DADA files already; choose a new folder");
   }
   return lock;
 }
@@ -86,10 +93,13 @@ void check_it_has(const Status& run, const std::vector<Antenna>& antennas, Round
 bool write_file(const ClusterLocation& cluster, Antenna& antenna, Rounds span, const fs::path& path) {
   const Fd file(or_fail(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), "make " + path.string()));
   ClusterReader reader(cluster, antenna.name, true, span, true);
+  write_fully(file.get(), std::as_bytes(std::span(antenna.dada_header)));
   std::vector<std::byte> bytes;
   while (const std::optional<Frames> frames = reader.next()) {
     for (bytes.clear(); span.first < frames->end(); ++span.first) {
-      if (!antenna.writer.write(span.first, frames->at(span.first), bytes)) return false;
+      const ByteView frame = frames->at(span.first);
+      if (!antenna.writer) bytes.insert(bytes.end(), frame.begin(), frame.end());
+      if (antenna.writer && !antenna.writer->write(span.first, frame, bytes)) return false;
     }
     write_fully(file.get(), bytes);
   }
@@ -110,7 +120,8 @@ void write_files(const Options& options, std::vector<Antenna>& antennas, const s
     cluster.run = {runs.at(antennas[i].run), antennas[i].run};
     while (!write_file(cluster, antennas[i], span, path_of(antennas[i], ".part"))) continue;
   });
-  for (const Antenna& antenna : antennas) fs::rename(path_of(antenna, ".part"), path_of(antenna, ".vdif"));
+  for (const Antenna& antenna : antennas)
+    fs::rename(path_of(antenna, ".part"), path_of(antenna, antenna.writer ? ".vdif" : ".dada"));
   or_fail(fsync(Fd(open(options.folder.c_str(), O_RDONLY | O_CLOEXEC)).get()), "sync " + options.folder);
 }
 
@@ -133,7 +144,7 @@ int dump(const Options& options) {
   const auto [from, to] = options.span.resolve(session.view().plan(), graph);
   const Rounds span{from.value_or(0), to.value_or(0)};
   if (span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
-  std::vector<Antenna> antennas = choose_antennas(options, session.view().plan(), graph);
+  std::vector<Antenna> antennas = choose_antennas(options, session.view().plan(), graph, span);
   const Fd lock = take_folder(options.folder);
 
   std::map<RunId, std::string> runs;
@@ -147,8 +158,10 @@ int dump(const Options& options) {
   const std::string pin = name_of_pin(options, span);
   session.ask({.verb = Verb::pin, .run = pinned, .name = pin, .span = span});
   write_files(options, antennas, runs, span);
-  fmt::print(stderr, "rounds {} up to {} of {} inputs are in {}\n", span.first, span.end, antennas.size(),
-             options.folder);
+  const auto correlator = radio::Correlator::in(graph);
+  fmt::print(stderr, "rounds {} up to {} of {} inputs are in {}, at {} samples a second{}\n", span.first, span.end,
+             antennas.size(), options.folder, correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1),
+             antennas[0].writer ? "" : "; as DADA, since VDIF cannot have that rate");
   if (options.unpin) {
     session.ask({.verb = Verb::unpin, .run = pinned, .name = pin});
   } else {
