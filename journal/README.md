@@ -97,6 +97,9 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Transforms that span rounds](observatory/transforms-that-span-rounds.md)
 - [Tied-array beams](observatory/tied-array-beams.md)
 - [Flagging by spectral kurtosis](observatory/spectral-kurtosis.md)
+- [A table has one reading](observatory/a-table-has-one-reading.md)
+- [The user names the lines](observatory/the-user-names-the-lines.md)
+- [A run that could outlast its table](observatory/a-run-and-its-table.md)
 - [Measurement Sets while the night goes on](observatory/live-measurement-sets.md)
 - [What checking the correlator against theory found](observatory/correlator-against-theory.md)
 - [Dead antennas and corrections go through the log](observatory/operators-orders.md)
@@ -655,8 +658,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1389: `read` failed on a non-blocking pipe](bugs/1389-read-failed-on-a-non-blocking-pipe.md)
 - [1390: a telescope was put on another's site](bugs/1390-a-telescope-was-put-on-anothers-site.md)
 - [1391: `--sample-rate` took no exponent](bugs/1391-sample-rate-took-no-exponent.md)
-- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md) **(open)**
-- [1393: a weighted mean of very short integrations is low](bugs/1393-weighted-mean-is-low.md) **(open)**
+- [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md)
+- [1393: a weighted mean of very short integrations is low](bugs/1393-weighted-mean-is-low.md)
 - [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md) **(open)**
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
 - [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
@@ -770,7 +773,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1691: A recording that begins over a minute early is flagged while it is read slowly](bugs/1691-slow-early-recording-is-flagged.md)
 - [1692: When all pipes stall, a frame that was only overtaken is flagged](bugs/1692-stalled-pipe-loses-an-overtaken-frame.md)
 - [1693: Sound tables are refused for their tabs, or for a harmless comment](bugs/1693-sound-tables-are-refused.md)
-- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md) **(open)**
+- [1694: Under some headers, an empty cell between tabs still moves the columns](bugs/1694-empty-cell-moves-a-column-under-some-headers.md)
 - [1695: Python's `feed` pads a short frame in a deque, and acknowledges it](bugs/1695-python-pads-a-deque.md)
 - [1696: Two bad frame numbers cost the rest of a live second, or of a capture](bugs/1696-two-bad-frame-numbers-cost-sound-packets.md)
 - [1697: SIGTERM soon after a step back drops the sound packets since, with exit code 0](bugs/1697-sigterm-drops-packets-that-await-a-rival.md)
@@ -862,7 +865,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2060: A sound table is refused for a comment about something that is in no column](bugs/2060-unit-of-something-else-refuses-a-table.md)
 - [2061: After an earlier outage, one silent antenna cuts a guest `--to now` short](bugs/2061-old-flags-cut-a-guest-short.md)
 - [2062: In a recording of under ten minutes ago, `scan now` is put off to the clock's time](bugs/2062-scan-now-in-a-fresh-recording.md)
-- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md) **(open)**
+- [2063: Two carriers that drift, or one with a hum, pass the flagger whole](bugs/2063-drifting-carriers-pass-for-a-line.md)
 - [2064: A recording that lacks the end of each second is refused whole](bugs/2064-recording-without-each-seconds-end-is-refused.md)
 - [2065: A digitiser of 4 bits that saturates at -7 and +7 loses 7% of the flux](bugs/2065-clipping-at-7-costs-flux.md)
 - [2066: The beam of a guest that begins near round 0 lacks the start of its span](bugs/2066-early-guests-beam-lacks-its-start.md)
@@ -911,3 +914,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2519: An archive needs a library that nothing names](bugs/2519-archive-needs-an-unnamed-library.md)
 - [2590: An order to release a copy, under a forged plan, stopped the agent](bugs/2590-release-under-a-forged-plan.md)
 - [2516: VDIF in two's complement was logged as offset binary](bugs/2516-twos-complement-passes.md)
+- [2513: A zone or a unit in a comment was ignored](bugs/2513-a-zone-in-a-comment-is-ignored.md)
+- [2514: A real layout with no site was put in the Murchison](bugs/2514-real-layout-is-put-in-the-murchison.md)
+- [2515: A beam that lost 13% got only a warning](bugs/2515-far-beam-is-only-warned-of.md)
+- [2546: `dump` refused channels of 195.3125, 390.625 and 781.25 kHz](bugs/2546-dump-refuses-common-rates.md)
+- [2547: A short dump stated no sample rate](bugs/2547-short-dump-states-no-rate.md)

@@ -33,8 +33,10 @@ The line now keeps all its weight, and three or four tones lose just what they d
 **Cost.** With the flagger on, each channel has 1 KB more state. A late start of the default array needs 0.15 s of input, where it needed 0.05.
 Five or more like carriers within a few hundred hertz can pass for a line. A line of 100 Hz still loses half of its weight. Some such limit is unavoidable: for 0.15 s, a line of 7 Hz is a carrier.
 
-**What is open.** Lines under 200 Hz. In `radio/tests/system/correlator/line_of_100_hertz_is_kept.py` one keeps 52% of its weight. It is the other side of what is open of [2063](2063-drifting-carriers-pass-for-a-line.md), which has the argument.
+**What was left.** Lines under 200 Hz. One of 100 Hz kept 52% of its weight. It is the other side of what was left of [2063](2063-drifting-carriers-pass-for-a-line.md), which has the argument.
 
-**Test.** `radio/tests/system/correlator/close_carriers_are_no_line.py`, and `radio/tests/system/correlator/line_under_a_kilohertz_is_kept.py`.
+**Since then.** [The user names the lines](../observatory/the-user-names-the-lines.md), and no guess is left.
+
+**Test.** `radio/tests/system/correlator/close_carriers_are_no_line.py`, and `radio/tests/system/correlator/line_of_100_hertz_is_kept.py`.
 
 **Found by** a tester of the correlator.

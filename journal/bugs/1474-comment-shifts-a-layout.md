@@ -10,6 +10,8 @@
 
 **Cost.** Such a comment must be made a header.
 
-**Test.** `radio/tests/system/correlator/comment_does_not_shift_a_layouts_columns.py`
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NoCommentOfALayoutIsReadOrIgnoredUnasked`.
 
 **Found by** a tester of the fixes to the inputs.

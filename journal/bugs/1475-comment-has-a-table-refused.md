@@ -10,6 +10,8 @@
 
 **Cost.** Such a comment must be made a header.
 
-**Test.** `radio/tests/system/correlator/comment_that_agrees_with_a_table_is_harmless.py`
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NorOfASchedule`.
 
 **Found by** a tester of the fixes to the inputs.

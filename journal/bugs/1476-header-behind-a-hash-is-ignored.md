@@ -10,6 +10,8 @@
 
 **Cost.** Such a comment must be made a header.
 
-**Test.** `radio/tests/system/correlator/header_behind_a_hash_is_never_ignored.py`
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.AHeaderBehindAHashIsObeyedHoweverFarUp`.
 
 **Found by** a tester of the fixes to the inputs.

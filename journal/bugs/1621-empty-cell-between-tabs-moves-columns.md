@@ -17,6 +17,8 @@ Between spaces, a note that begins as a number is refused, since a space in a na
 
 **Cost.** Under such a header, a row that has tabs between some values and only spaces between others is refused. With no header, two tabs still count as one.
 
-**Test.** `radio/tests/system/correlator/tabs_keep_a_tables_columns_apart.py`
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NoEmptyCellOrSpaceInANameMovesAColumn`.
 
 **Found by** a tester of the clients and connectors.

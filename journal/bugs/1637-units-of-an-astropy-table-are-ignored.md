@@ -10,6 +10,8 @@
 
 **Cost.** Such a table is not converted: the user must save it in degrees and metres. As in [1693](1693-sound-tables-are-refused.md), a harmless comment that names a unit can be refused too.
 
-**Test.** `radio/tests/system/correlator/units_of_an_astropy_table_are_not_ignored.py`
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NoCommentOfALayoutIsReadOrIgnoredUnasked`.
 
 **Found by** a tester of the clients and connectors.

@@ -10,6 +10,8 @@
 
 **Cost.** This still goes by lists of English words, so a harmless comment can be refused. The message quotes it.
 
-**Test.** `radio/tests/system/correlator/sound_tables_are_not_refused.py`, and `Remarks.AUnitIsTheTablesUnlessItIsSaidOfSomethingElse`.
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.TabsMayLineCellsUp`.
 
 **Found by** a tester of the fixes to the inputs.

@@ -13,10 +13,12 @@
 **Cost.** A typed row that a spreadsheet with an empty cell could have saved is refused. A row with tabs is parsed up to a dozen times.
 A name such as `Mark 2`, in a row that lacks both its last value and the tab before that, is the same text as a sound row with one space in it, and is read as that.
 
-**What is open.** That row. Under the same header with tabs, `Mark 2→300→40` has lost its height, and `Pickmere 100→20→1` is sound. They differ only in their letters and digits, so no rule can refuse the one and take the other.
+**What was left.** That row. Under the same header with tabs, `Mark 2→300→40` has lost its height, and `Pickmere 100→20→1` is sound. They differ only in their letters and digits, so no rule can refuse the one and take the other.
 The second is read rightly by 5a247431, and to refuse it was bug 1693. A spreadsheet keeps the tab of an empty last cell, and such a row is refused; it takes an editor that strips the ends of lines as well.
-`radio/tests/system/correlator/row_that_lost_its_last_value_is_refused.py` shows it.
+Both are now refused, since each has three cells between its tabs.
 
-**Test.** `radio/tests/system/correlator/empty_cell_under_any_header_moves_no_column.py`, and `Spellings.ARowThatMakesSenseInTwoWaysIsRefused`.
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NoEmptyCellOrSpaceInANameMovesAColumn`.
 
 **Found by** a tester of the fixes to the inputs.

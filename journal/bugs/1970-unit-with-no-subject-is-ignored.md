@@ -8,6 +8,8 @@
 
 **Cost.** `# trenches in feet` must be reworded. A comment at the end of a row is still passed over.
 
-**Test.** `Remarks.AUnitIsTheTablesUnlessItIsSaidOfSomethingElse`.
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NoCommentOfALayoutIsReadOrIgnoredUnasked`.
 
 **Found by** a review of the fixes to the inputs.

@@ -12,6 +12,8 @@
 
 **Cost.** This still goes by lists of English words. `# trenches in feet` must be reworded, as before.
 
-**Test.** `radio/tests/system/correlator/unit_of_something_else_refuses_no_table.py`, and `Remarks.AUnitWithASubjectOfItsOwnIsNotTheTables`.
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NorOfGains`.
 
 **Found by** a tester of the fixes to the observatory's commands.

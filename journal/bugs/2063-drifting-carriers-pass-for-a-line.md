@@ -18,8 +18,10 @@ To take out the drift alone left the hum. To count the bins of the power's own s
 
 **Cost.** Lines under 200 Hz lose more of their weight. A channel that has a line takes five small transforms where it took one, and an autocorrelation.
 
-**What is open.** Five or more like carriers. In `radio/tests/system/correlator/six_close_carriers_are_no_line.py` six keep 82% of their weight, and three 36%.
+**What was left.** Five or more like carriers. In `radio/tests/system/correlator/six_close_carriers_are_no_line.py` six kept 82% of their weight, and three 36%.
 In 0.15 s a line of 100 Hz is exactly a sum of some 15 steady tones of random strength, of which half carry most of the power. So a limit that takes out more carriers takes out more of such lines, as the tables here and in [1392](1392-line-under-a-kilohertz-is-flagged.md) show. Only a longer memory moves both limits, and every late start would have to wait for that to fill.
+
+**Since then.** [The user names the lines](../observatory/the-user-names-the-lines.md), and no guess is left.
 
 **Test.** `radio/tests/system/correlator/two_drifting_carriers_are_no_line.py`
 

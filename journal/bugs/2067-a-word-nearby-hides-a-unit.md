@@ -10,6 +10,8 @@
 
 **Cost.** `# gain errors in percent` is refused even if it means their uncertainty. The message quotes it.
 
-**Test.** `radio/tests/system/correlator/columns_unit_counts_whatever_word_follows.py`, and `Remarks.AColumnsUnitCountsWhateverFollows`.
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NorOfGains`.
 
 **Found by** a tester of the fixes to the observatory's commands.

@@ -6,12 +6,14 @@
 
 **Cause.** The other units of a schedule, in `radio/correlator/scans.cpp`, have no scale or unit of time but `lst`.
 
-**Fix.** A schedule is refused if a clause whose subject is the times gives another scale, and a time has no zone of its own; or another unit, and a time is an offset (`radio/correlator/time_remarks`).
+**Fix.** A schedule is refused if a clause whose subject is the times gives another scale, and a time has no zone of its own; or another unit, and a time is an offset.
 
 **What was rejected.** To add those words to the other units. That would refuse `# dwell time in minutes` and `# sunset in SAST`, as in bug 1693.
 
 **Cost.** It goes by a list of common zones and wordings, so a rare one still passes. A comment such as `# time zone: SAST` refuses a file that is in UTC, unless another says so.
 
-**Test.** `radio/tests/system/correlator/schedule_in_local_time_is_not_read_as_utc.py`
+**Since then.** [A table has one reading](../observatory/a-table-has-one-reading.md) has replaced that fix.
+
+**Test.** `Tables.NorOfASchedule`.
 
 **Found by** a tester of the clients and connectors.

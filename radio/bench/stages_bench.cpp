@@ -42,10 +42,7 @@ void long_transform(benchmark::State& state) {
 }
 
 void kurtosis(benchmark::State& state) {
-  Rig rig(filter_bank_type(),
-          {antenna_params({{"lag", 0}, {"kurtosis", 10.0}, {"line_blocks", 64}, {"line_stride", 11}}),
-           {kFrameBytes},
-           {kFrameBytes}});
+  Rig rig(filter_bank_type(), {antenna_params({{"lag", 0}, {"kurtosis", 10.0}}), {kFrameBytes}, {kFrameBytes}});
   time_rounds(state, rig, 1);
 }
 

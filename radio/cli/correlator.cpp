@@ -12,6 +12,7 @@
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
 #include "radio/correlator/gains.hpp"
+#include "radio/correlator/iers.hpp"
 #include "radio/correlator/layout_file.hpp"
 #include "radio/correlator/recording.hpp"
 #include "radio/correlator/table.hpp"
@@ -32,10 +33,13 @@ struct Options {
   std::optional<double> dish_m;
   std::vector<double> feed_angles;
   std::string start;
+  std::optional<double> dut1_s;
+  std::string iers;
   std::size_t days = radio::kDefaultDays;
   Texts centre;
   std::string schedule;
   std::string gains;
+  radio::Notes notes = radio::Notes::doubted;
   std::optional<double> flag_silent_s;
   bool simulate = false;
   bool record = false;
@@ -54,19 +58,40 @@ std::optional<radio::Site> parse_site(const Texts& words) {
                      words.size() > 2 ? radio::number_in<double>(words[2]) : 0};
 }
 
+// The defaults are for a made-up array. With a real one, each would give a sound graph and a night of wrong delays.
+void check_real_array(const Options& options, const radio::LayoutFile& file) {
+  if (options.simulate) return;
+  Texts lacks;
+  const bool is_real = !options.layout.empty();
+  const std::string& telescope = options.design.telescope;
+  if (!file.site && (is_real || (!telescope.empty() && radio::title_of(telescope) != "mwa")))
+    lacks.push_back(
+        fmt::format("where {} is, with --site LAT,LON,HEIGHT", telescope.empty() ? "the array" : telescope));
+  if (is_real && options.start.empty()) lacks.emplace_back("when round 0 is sampled, with --start");
+  if (is_real && !options.dut1_s && options.iers.empty())
+    lacks.emplace_back("how far the Earth has turned, with --iers finals2000A.all or --dut1 SECONDS");
+  radio::insist(lacks.empty(), fmt::format("say {}", fmt::join(lacks, "; and ")));
+}
+
 void plan_array(const Options& options, radio::Design& design) {
   radio::insist(!options.layout.empty() || options.inputs != 0, "give --inputs N, or --layout FILE");
   const std::optional<radio::Site> site = parse_site(options.site);
   const radio::LayoutFile file =
-      options.layout.empty() ? radio::LayoutFile{radio::spiral_layout(options.inputs, options.radius_m), site}
-                             : radio::parse_layout(read_file(options.layout), options.layout, site, options.frame);
+      options.layout.empty()
+          ? radio::LayoutFile{radio::spiral_layout(options.inputs, options.radius_m), site}
+          : radio::parse_layout(read_file(options.layout), options.layout, site, options.frame, options.notes);
   design.layout = file.antennas;
+  if (!file.other_titles.empty())
+    fmt::print(stderr, "these columns of the layout are not applied, unless by --source: {}\n",
+               fmt::join(file.other_titles, ", "));
   if (design.telescope.empty()) design.telescope = file.telescope;
-  radio::insist(file.site || options.simulate || design.telescope.empty() || radio::title_of(design.telescope) == "mwa",
-                fmt::format("say where {} is, with --site LAT,LON,HEIGHT; the default is the MWA's", design.telescope));
+  design.is_real_array = !options.layout.empty() && !options.simulate;
+  check_real_array(options, file);
   design.dishes_m = options.dish_m || file.dishes_m.empty() ? std::vector{options.dish_m.value_or(1)} : file.dishes_m;
   radio::Observation& observation = design.observation;
   if (!options.start.empty()) observation.start = radio::parse_utc(options.start);
+  observation.dut1_s = options.dut1_s.value_or(0);
+  if (!options.iers.empty()) radio::orient_by_iers(read_file(options.iers), options.iers, observation);
   if (file.site) {
     observation.latitude_deg = file.site->latitude_deg;
     observation.longitude_deg = file.site->longitude_deg;
@@ -79,8 +104,8 @@ void plan_array(const Options& options, radio::Design& design) {
   options.products.apply(design);
   radio::complete(design, options.days);
   if (options.gains.empty()) return;
-  design.gains =
-      radio::parse_gains(read_file(options.gains), options.gains, design.input_names(), design.transform().channels);
+  design.gains = radio::parse_gains(read_file(options.gains), options.gains, design.input_names(),
+                                    design.transform().channels, options.notes);
 }
 
 void plan_sky(const Options& options, radio::Design& design) {
@@ -89,7 +114,7 @@ void plan_sky(const Options& options, radio::Design& design) {
                                      radio::Intent::target, design.observation)};
   }
   if (!options.schedule.empty()) {
-    design.scans = radio::parse_schedule(read_file(options.schedule), options.schedule, design.clock());
+    design.scans = radio::parse_schedule(read_file(options.schedule), options.schedule, design.clock(), options.notes);
   }
   for (auto scan = design.scans.begin(); scan != design.scans.end(); ++scan) {
     std::string doubt = doubt_about(*scan, scan->from, design.clock());
@@ -173,7 +198,7 @@ void define_array(CLI::App& app, Options& options) {
          "What its numbers are, if it does not say; wgs84 is latitude, longitude, height")
       ->check(CLI::IsMember(radio::kLayoutFrames))
       ->needs(layout);
-  app.add_option("--site", options.site, "In degrees and metres; by default, the layout's own, or in the Murchison")
+  app.add_option("--site", options.site, "In degrees and metres; a --layout needs it, unless it has its own")
       ->delimiter(',')
       ->expected(2, 3)
       ->type_name("LAT,LON[,HEIGHT]");
@@ -195,22 +220,28 @@ void define_array(CLI::App& app, Options& options) {
   app.add_option("--bandwidth", design.observation.bandwidth_hz, "In Hz")->capture_default_str();
   app.add_flag("--real", design.real, "The antennas sample real voltages, at twice the bandwidth");
   app.add_option("--gains", options.gains, "A file with lines of ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
+  app.add_flag_callback(
+      "--ignore-notes", [&options] { options.notes = radio::Notes::ignored; },
+      "The comments and other columns of the layout, schedule and gains say nothing of their order or units");
 }
 
 void define_night(CLI::App& app, Options& options) {
   radio::Design& design = options.design;
-  app.add_option("--start", options.start, "When round 0 is sampled, in UTC; by default, 2027-01-01T00:00:00");
+  app.add_option("--start", options.start,
+                 "When round 0 is sampled, in UTC; a --layout needs it. Otherwise, 2027-01-01T00:00:00");
   auto* centre = app.add_option("--centre", options.centre, "Of the one field, J2000, in degrees; by default, overhead")
                      ->delimiter(',')
                      ->expected(2)
                      ->type_name("RA,DEC");
   app.add_option("--schedule", options.schedule, fmt::format("Or a file with lines of {}", radio::kScanForms))
       ->excludes(centre);
-  app.add_option("--dut1", design.observation.dut1_s, "UT1 - UTC, in seconds, from IERS Bulletin A")
-      ->capture_default_str();
+  auto* iers = app.add_option("--iers", options.iers, "The IERS's finals2000A.all; a --layout needs that, or --dut1")
+                   ->type_name("FILE");
+  app.add_option("--dut1", options.dut1_s, "Or UT1 - UTC, in seconds, from IERS Bulletin A")->excludes(iers);
   app.add_option("--polar-motion", design.observation.polar_motion_arcsec, "In arcseconds, from the same")
       ->delimiter(',')
-      ->type_name("X,Y");
+      ->type_name("X,Y")
+      ->excludes(iers);
   app.add_option("--days", options.days, "How long the delay model lasts. Anything later is flagged")
       ->capture_default_str()
       ->check(CLI::Range(1, 400));

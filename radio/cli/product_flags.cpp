@@ -24,9 +24,12 @@ void ProductFlags::add_to(CLI::App& app) {
   // Takes carriers and bursts out of the sums. Off, since it also takes out a little noise, and a bright pulse. Turn it
   // on at a site with interference. See journal/observatory/spectral-kurtosis.md.
   app.add_option("--flag-kurtosis", kurtosis_sigmas,
-                 "Flag carriers and bursts, bright pulses too, by their spectral kurtosis; 4 is usual, and 0 is never")
+                 "Flag carriers and bursts, and so narrow lines and bright pulses too; 4 is usual, and 0 is never")
       ->type_name("SIGMAS")
       ->check((CLI::Range(2.0, 10.0) | CLI::IsMember({"0"})).description(""));
+  app.add_option("--keep-line", kept_lines, "Frequencies that it leaves alone, in Hz. Repeat it for each line")
+      ->type_name("LOW,HIGH")
+      ->allow_extra_args(false);
   processor.add_to(app);
 }
 
@@ -47,6 +50,15 @@ void ProductFlags::apply(radio::Design& design) const {
   for (const std::string& text : beams) design.beams.push_back(radio::parse_beam(text));
   design.beam_average = beam_average;
   design.kurtosis_sigmas = kurtosis_sigmas.value_or(design.kurtosis_sigmas);
+  if (kurtosis_sigmas || !kept_lines.empty()) design.lacks_its_lines = false;
+  if (!kept_lines.empty()) design.kept_lines_hz.clear();
+  for (const std::string& range : kept_lines) {
+    const std::size_t comma = range.find(',');
+    radio::insist(comma != std::string::npos, fmt::format("write --keep-line {} as LOW,HIGH, in Hz", range));
+    radio::insist(design.kurtosis_sigmas != 0, "--keep-line is for --flag-kurtosis, without which every line is kept");
+    design.kept_lines_hz.push_back(radio::number_in<double>(range.substr(0, comma)));
+    design.kept_lines_hz.push_back(radio::number_in<double>(range.substr(comma + 1)));
+  }
   design.processor = processor.value();
 }
 
@@ -56,9 +68,10 @@ Graph ProductFlags::write(radio::Design design, const Catalog& catalog) const {
   if (design.moving_window) graph = parse_graph(radio::write_graph(design), "the graph", catalog);
   const auto correlator = radio::Correlator::in(graph);
   radio::check_fringes(correlator);
-  for (const radio::Beam& beam : design.beams) {
-    if (const std::string doubt = doubt_about(beam, correlator); !doubt.empty())
-      fmt::print(stderr, "warning: {}\n", doubt);
+  radio::check_beams(correlator);
+  for (const radio::Scan& scan : correlator.scans) {
+    if (const std::string far = radio::beams_flagged_in(scan, correlator); !far.empty())
+      fmt::print(stderr, "{}\n", far);
   }
   if (design.zoom) {
     fmt::print(stderr, "{} channels of {} Hz, from {} to {} Hz\n", design.channels, correlator.channel_width_hz(),

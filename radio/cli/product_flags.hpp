@@ -15,6 +15,7 @@ struct ProductFlags {
   std::vector<std::string> beams;
   std::size_t beam_average = 0;
   std::optional<double> kurtosis_sigmas;
+  std::vector<std::string> kept_lines;
   ProcessorFlag processor;
 
   void add_to(CLI::App& app);

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "radio/stages/cells.hpp"
-#include "radio/stages/polyphase.hpp"
 #include "radio/stages/radio.hpp"
 
 namespace tidelock::radio {
@@ -15,9 +14,7 @@ BeamOutput read_beam(const Graph& graph, const LogSpec& output) {
   const std::vector<LinkId>& links = graph.nodes[output.node].inputs;
   const NodeId former = graph.links[links[0]].from;
   const Setup first = setup_of(graph, former);
-  const std::size_t port = std::ranges::find(graph.nodes[former].links, links[0]) - graph.nodes[former].links.begin();
-  const auto& angles = first.get<std::vector<double>>("directions");
-  BeamOutput beam = {{output.name, {angles[2 * port], angles[2 * port + 1]}},
+  BeamOutput beam = {beam_in(graph, output),
                      design_of(label),
                      output.frame_bytes,
                      first_cell_round(label),
@@ -105,29 +102,26 @@ Round first_settled_round(const Correlator& correlator, Round begins) {
   return divide_up(begins + correlator.settling - spare, cell) * cell;
 }
 
-std::string doubt_about(const Beam& beam, const Correlator& correlator) {
-  constexpr double kMostLoss = 0.02;
-  Vector mean = {};
-  double squares = 0;
-  const auto count = static_cast<double>(correlator.inputs.size());
-  for (const Input& input : correlator.inputs) {
-    for (std::size_t axis = 0; axis < 3; ++axis) mean[axis] += input.position[axis] / count;
-    squares += dot(input.position, input.position) / count;
+void check_beams(const Correlator& correlator) {
+  for (const Beam& beam : correlator.beams) {
+    const auto is_near = [&](const Scan& scan) {
+      return scan.intent != Intent::idle && is_within(scan.centre, beam.towards, correlator.beam_reach_deg);
+    };
+    insist(std::ranges::any_of(correlator.scans, is_near),
+           fmt::format("beam '{}' is over {:g} degrees from every field, so it could lose more than 2% of its power; "
+                       "plan a scan that is nearer, or give other --channels: more, unless they are very narrow",
+                       beam.name, correlator.beam_reach_deg));
   }
-  const double baseline_m = std::sqrt(2 * std::abs(squares - dot(mean, mean)));  // The root mean square.
-  for (const Scan& scan : correlator.scans) {
-    const double chord = std::sqrt(std::abs(2 - 2 * dot(unit_vector(scan.centre), unit_vector(beam.towards))));
-    const double apart_s = baseline_m * chord / kLightSpeed;
-    const double width_hz = correlator.channel_width_hz();
-    const double by_delay = delay_loss(correlator.taps, apart_s * width_hz);
-    const double fringe_hz = apart_s * kEarthRadiansASecond * correlator.channel_hz(correlator.transform.kept - 1);
-    const double by_fringe = shift_loss(correlator.taps, fringe_hz / width_hz);
-    if (scan.intent == Intent::idle || by_delay + by_fringe <= kMostLoss) continue;
-    return fmt::format(
-        "beam '{}' is so far from field '{}' that it could lose {:.0f}% of its power then; give {} channels", beam.name,
-        field_name(scan), 100 * std::min(by_delay + by_fringe, 1.0), by_delay > by_fringe ? "more" : "fewer");
+}
+
+std::string beams_flagged_in(const Scan& scan, const Correlator& correlator) {
+  std::vector<std::string> names;
+  for (const Beam& beam : correlator.beams) {
+    if (!is_within(scan.centre, beam.towards, correlator.beam_reach_deg)) names.push_back(beam.name);
   }
-  return {};
+  if (names.empty() || scan.intent == Intent::idle) return "";
+  return fmt::format("'{}' is over {:g} degrees from these beams, which are flagged meanwhile: {}", field_name(scan),
+                     correlator.beam_reach_deg, fmt::join(names, ", "));
 }
 
 }  // namespace tidelock::radio

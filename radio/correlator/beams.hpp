@@ -5,11 +5,6 @@
 
 namespace tidelock::radio {
 
-struct Beam {
-  std::string name;  // That of its output.
-  Direction towards;
-};
-
 Beam parse_beam(const std::string& text);  // NAME:RA,DEC. Throws BadInput.
 
 // A frame is a Label, and then float[width][16 / average] for each band, slice by slice.
@@ -34,7 +29,9 @@ std::optional<Round> first_round_of_products(const Graph& graph, Rounds sampled,
 // The antennas' first round for which a beam is right, if its stages were new at round `begins`.
 Round first_settled_round(const Correlator& correlator, Round begins);
 
-// A warning if phases alone cannot move the beam that far from the centre of a planned scan, or else nothing.
-std::string doubt_about(const Beam& beam, const Correlator& correlator);
+// Phases alone move a beam only so far from the centre of a scan, and beyond that it is flagged. The first throws
+// BadInput for a beam that is so in every planned scan. The second says which are in one scan, or else nothing.
+void check_beams(const Correlator& correlator);
+std::string beams_flagged_in(const Scan& scan, const Correlator& correlator);
 
 }  // namespace tidelock::radio

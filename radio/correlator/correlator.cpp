@@ -110,7 +110,21 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   read_engines(graph, links.first(links.size() - (setup.get<bool>("control") ? 1 : 0)), correlator);
 }
 
+void read_beam(const Graph& graph, const LogSpec& output, Correlator& correlator) {
+  correlator.beams.push_back(beam_in(graph, output));
+  const NodeId former = graph.links[graph.nodes[output.node].inputs[0]].from;
+  correlator.beam_reach_deg = value_or(setup_of(graph, former), "reach", 180.0);
+}
+
 }  // namespace
+
+Beam beam_in(const Graph& graph, const LogSpec& output) {
+  const LinkId link = graph.nodes[output.node].inputs[0];
+  const NodeSpec& former = graph.nodes[graph.links[link].from];
+  const std::size_t port = std::ranges::find(former.links, link) - former.links.begin();
+  const auto& angles = std::get<std::vector<double>>(former.params.at("directions"));
+  return {output.name, {angles[2 * port], angles[2 * port + 1]}};
+}
 
 bool holds_beam(const Graph& graph, const LogSpec& output) {
   const NodeSpec& node = graph.nodes[output.node];
@@ -129,6 +143,9 @@ Correlator Correlator::in(const Graph& graph, const std::string& output) {
     throw BadInput(fmt::format("graph '{}' is no correlator; `tidelock correlator` writes one", graph.name));
   Correlator correlator;
   read_inputs(graph, correlator);
+  for (const LogSpec& log : graph.outputs) {
+    if (holds_beam(graph, log)) read_beam(graph, log, correlator);
+  }
   std::optional<Correlator> chosen;
   for (const LogSpec& log : graph.outputs) {
     if (!holds_visibilities(graph, log)) continue;

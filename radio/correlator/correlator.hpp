@@ -18,6 +18,11 @@ struct Input {
   std::optional<std::uint16_t> known_as;  // By corrections; otherwise, by its place.
 };
 
+struct Beam {
+  std::string name;  // That of its output.
+  Direction towards;
+};
+
 struct Engine {
   std::size_t channels = 0;
   std::size_t slice_bytes = 0;  // Its share of each frame of the output.
@@ -60,6 +65,8 @@ struct Correlator {
   std::vector<double> dishes_m;  // By antenna.
   FeedAngles feeds;
   std::vector<Scan> scans;  // As planned. The output says which came to pass.
+  std::vector<Beam> beams;
+  double beam_reach_deg = 180;
 
   std::string control;       // The control feed's name, if there is one.
   bool keeps_rates = false;  // Whether its stages know Correction::kKeepsRate. A run keeps those that it began with.
@@ -81,5 +88,6 @@ struct Correlator {
 };
 
 bool holds_beam(const Graph& graph, const LogSpec& output);
+Beam beam_in(const Graph& graph, const LogSpec& output);
 
 }  // namespace tidelock::radio

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "radio/correlator/astrometry.hpp"
+#include "radio/stages/polyphase.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -20,6 +21,21 @@ void check_observation(const Observation& observation, bool real) {
          fmt::format("a frequency of {0:g} Hz makes no sense; if that is in MHz, write {0:g}e6", frequency));
   insist(real || frequency >= bandwidth / 2, "the band reaches below 0 Hz; give the frequency of its middle");
   insist(std::abs(observation.latitude_deg) <= 90, "give the site as latitude, within 90 degrees, then longitude");
+}
+
+void check_lines(const Design& design) {
+  insist(design.kurtosis_sigmas == 0 || !design.lacks_its_lines,
+         "the run's flagger found spectral lines by itself; name them with --keep-line, or give --flag-kurtosis again "
+         "to have every narrow signal flagged");
+  const Observation& band = design.observation;
+  const double foot_hz = band.frequency_hz - (design.real ? 0 : band.bandwidth_hz / 2);
+  for (std::size_t at = 0; at < design.kept_lines_hz.size(); at += 2) {
+    const double low = design.kept_lines_hz[at];
+    const double high = design.kept_lines_hz[at + 1];
+    insist(low <= high && std::isfinite(high - low) && high >= foot_hz && low <= foot_hz + band.bandwidth_hz,
+           fmt::format("--keep-line {},{} is not in the band; give LOW,HIGH in Hz, within {} to {}", low, high, foot_hz,
+                       foot_hz + band.bandwidth_hz));
+  }
 }
 
 }  // namespace
@@ -41,6 +57,27 @@ std::size_t Design::geometric_delay() const {
   return static_cast<std::size_t>(furthest / kLightSpeed * observation.bandwidth_hz) + 1;
 }
 
+double Design::beam_reach_deg() const {
+  constexpr double kMostLoss = 0.02;
+  Vector mean = {};
+  double squares = 0;
+  const auto count = static_cast<double>(layout.size());
+  for (const Station& antenna : layout) {
+    for (std::size_t axis = 0; axis < 3; ++axis) mean[axis] += antenna.position[axis] / count;
+    squares += dot(antenna.position, antenna.position) / count;
+  }
+  const double baseline_m = std::sqrt(2 * std::abs(squares - dot(mean, mean)));  // The root mean square.
+  const double width_hz = observation.bandwidth_hz / static_cast<double>(transform().channels);
+  const double top_hz = observation.frequency_hz + observation.bandwidth_hz / (real ? 1 : 2);
+  const auto loss = [&](double degrees) {
+    const double apart_s = baseline_m * 2 * phasor_of_degrees(degrees / 2).im / kLightSpeed;
+    return delay_loss(taps, apart_s * width_hz) + shift_loss(taps, apart_s * kEarthRadiansASecond * top_hz / width_hz);
+  };
+  double reach = 1e-6;
+  while (reach < 180 && loss(reach * 1.02) <= kMostLoss) reach *= 1.02;
+  return std::min(reach, 180.0);
+}
+
 void complete(Design& design, std::size_t days) {
   insist(design.polarisations == 1 || design.polarisations == 2, "give 1 or 2 polarisations");
   const std::size_t inputs = design.layout.size() * design.polarisations;
@@ -60,6 +97,7 @@ void complete(Design& design, std::size_t days) {
     insist(std::ranges::count(design.beams, beam.name, &Beam::name) == 1 && !beam.name.starts_with("visibilities"),
            fmt::format("the name '{}' is taken; give each beam its own", beam.name));
   }
+  check_lines(design);
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
   insist(std::ranges::all_of(design.telescope, [](char c) { return c >= ' ' && c <= '~' && c != '\''; }),
          "write the telescope's name in ASCII, with no apostrophe");

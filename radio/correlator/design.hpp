@@ -23,6 +23,7 @@ struct UserStage {
 
 struct Design {
   Layout layout;
+  bool is_real_array = false;  // Unlike a made-up one, whose results nobody would miss.
   Observation observation = {.latitude_deg = -26.7,
                              .longitude_deg = 116.7,
                              .start = 1798761600,  // 2027 begins.
@@ -53,7 +54,9 @@ struct Design {
   // For another run's orders and gains: into how many channels they divide the band, and each input's number in them.
   std::size_t gain_channels = 0;
   std::vector<std::size_t> known_as;
-  double kurtosis_sigmas = 0;  // Beyond which interference is flagged; 0 for never.
+  double kurtosis_sigmas = 0;         // Beyond which interference is flagged; 0 for never.
+  std::vector<double> kept_lines_hz;  // The lowest and the highest frequency of each range that is never flagged so.
+  bool lacks_its_lines = false;       // It is that of a stored run whose flagger found them by itself.
 
   std::vector<Beam> beams;
   std::size_t beam_average =
@@ -80,6 +83,8 @@ struct Design {
 
   std::vector<std::string> input_names() const;
   std::size_t geometric_delay() const;  // The most that any antenna can have, in samples.
+  // How far phases alone can move a beam from the centre of a scan, before it could lose 2% of its power.
+  double beam_reach_deg() const;
   Transform transform() const { return choose_transform(channels, frame_bytes, zoom, observation, real); }
   double round_seconds() const { return transform().round_seconds(observation); }
   ScanClock clock() const {

@@ -1,25 +1,9 @@
 #include "radio/correlator/gains.hpp"
 
-#include <set>
-
 #include "radio/correlator/layout.hpp"
-#include "radio/correlator/remarks.hpp"
 #include "radio/correlator/table_file.hpp"
 
 namespace tidelock::radio {
-namespace {
-
-Reading reading_of(std::vector<Column> columns, const std::vector<std::string>& header) {
-  columns[1].units = words_of("last firstlast range index number no s");
-  columns[2].units = words_of("linear voltage factor phase");
-  columns[3].units.emplace_back("degree");
-  columns[2].titles.emplace_back("gains");
-  columns[3].titles.emplace_back("phases");
-  return {columns, words_of("real imag imaginary re im freq frequency delay power"),
-          joined(kRadians, words_of("db decibels percent turns cycles")), header};
-}
-
-}  // namespace
 
 void set_channels(Correction& correction, std::string_view range, std::size_t channels) {
   const std::size_t dash = range.find('-');
@@ -31,37 +15,33 @@ void set_channels(Correction& correction, std::string_view range, std::size_t ch
 }
 
 std::vector<Correction> parse_gains(const std::string& text, const std::string& path,
-                                    const std::vector<std::string>& inputs, std::size_t channels) {
+                                    const std::vector<std::string>& inputs, std::size_t channels, Notes notes) {
   std::vector<Correction> corrections;
   const std::vector<Column> columns = {{{"antenna", "ant", "name", "input", "feed"}},
                                        {{"channel", "channels", "chan"}},
-                                       {{"gain", "amplitude", "amp"}},
+                                       {{"gain", "amplitude", "amp"}, {"linear", "voltage"}},
                                        {{"phase"}, kDegrees}};
-  const auto correction_in = [&](const Row& row) {
-    const std::vector<std::string> words = row.with_titles(columns, 3).in_order(columns, 3);
+  Table table(text, path, {columns, "antenna channels gain_linear phase_deg"}, notes);
+  bool is_stated = true;
+  table.for_each_row([&](const Row& row) {
+    std::vector<std::string> words = row.in_order(columns, 3);
+    if (without_empty(words).size() == columns.size()) words = without_empty(words);
+    insist(without_empty(words) == words, "it has an empty cell; fill that in, or use one separator between values");
     insist(words.size() == 3 || words.size() == 4, "write ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
+    is_stated =
+        is_stated && !row.unit_of(columns[2]).empty() && (words.size() == 3 || !row.unit_of(columns[3]).empty());
     Correction correction = {.tag = Correction::kTag,
                              .gain = number_in<double>(words[2]),
                              .phase_deg = words.size() == 4 ? number_in<double>(words[3]) : 0};
+    if (words[1].ends_with(".0")) words[1].resize(words[1].size() - 2);  // As pandas writes a whole number.
     set_channels(correction, words[1], channels);
     insist(correction.in_range(), "keep the gain within 0 to 1e6, and the phase within 360 degrees");
-    return std::pair(correction, inputs_named(inputs, words[0]));
-  };
-  const auto meaning_of = [&](const Row& row) {
-    const auto [each, named] = correction_in(row);
-    return fmt::format("{} {}-{} {} {}", fmt::join(named, ","), each.first_channel, each.last_channel, each.gain,
-                       each.phase_deg);
-  };
-  std::set<std::vector<std::string>> headers;
-  const auto remarks = for_each_row(text, path, {columns, ShortRows::allowed, meaning_of}, [&](const Row& row) {
-    headers.insert(row.with_titles(columns, 3).titles);
-    auto [correction, named] = correction_in(row);
-    for (const std::size_t input : named) {
+    for (const std::size_t input : inputs_named(inputs, words[0])) {
       correction.input = static_cast<std::uint16_t>(input);
       corrections.push_back(correction);
     }
   });
-  for (const auto& header : headers) check_remarks(remarks, path, reading_of(columns, header));
+  if (!is_stated) table.allow_defaults();
   insist(!corrections.empty(), fmt::format("{} has no gains; write a line for each: ANTENNA CHANNEL GAIN", path));
   return corrections;
 }

@@ -93,13 +93,6 @@ class Writer {
 
   std::size_t max_delay() const { return design_.geometric_delay() + design_.spare_delay; }
 
-  std::size_t line_stride() const {
-    return SlowLineFinder::stride_for(design_.observation.bandwidth_hz / static_cast<double>(transform_.channels));
-  }
-  std::size_t line_blocks() const {
-    return LineFinder::blocks_for(design_.observation.bandwidth_hz / static_cast<double>(transform_.channels));
-  }
-
   std::string head() const {
     const Observation& shared = design_.observation;
     std::string text = fmt::format("name = \"correlator\"\nrate = {}\n",
@@ -124,8 +117,8 @@ class Writer {
     if (design_.begins != 0) text += fmt::format("begins = {}\n", design_.begins);
     if (design_.gain_channels != 0) text += fmt::format("gain_channels = {}\n", design_.gain_channels);
     if (design_.kurtosis_sigmas != 0)
-      text += fmt::format("kurtosis = {}\nline_blocks = {}\nline_stride = {}\nshort_windows = true\n",
-                          design_.kurtosis_sigmas, line_blocks(), line_stride());
+      text += fmt::format("kurtosis = {}\nkeep_lines = [{}]\nshort_windows = true\n", design_.kurtosis_sigmas,
+                          fmt::join(design_.kept_lines_hz, ", "));
     return design_.beams.empty() ? text : text + beams_head();
   }
 
@@ -135,7 +128,8 @@ class Writer {
     for (const Beam& beam : design_.beams)
       directions.insert(directions.end(), {beam.towards.ra_deg, beam.towards.dec_deg});
     for (const Station& antenna : design_.layout) std::ranges::copy(antenna.position, std::back_inserter(positions));
-    return fmt::format("directions = {}\npositions = {}\n", table_of(directions, 2), table_of(positions, 3));
+    return fmt::format("directions = {}\npositions = {}\nreach = {:.3g}\n", table_of(directions, 2),
+                       table_of(positions, 3), design_.beam_reach_deg());
   }
 
   // An antenna's polarisation, its filter bank, and the user's stages on either side of that.
@@ -306,14 +300,13 @@ class Writer {
   }
 
   Round settling() const {
-    const std::size_t cells =
-        design_.kurtosis_sigmas != 0 ? KurtosisFlagger::cells_remembered(line_blocks(), line_stride()) : 1;
+    const std::size_t cells = design_.kurtosis_sigmas != 0 ? KurtosisFlagger::kWindowCells : 1;
     return cells * transform_.cell_rounds() + divide_up(2 * max_delay() * sizeof(Sample), frame_bytes());
   }
   Round expires() const { return std::llround(design_.observation.lasts_seconds() / design_.round_seconds()); }
 
   std::string unusual_antennas() const {
-    std::string params;
+    std::string params = design_.is_real_array ? ", irreplaceable = true" : "";
     if (std::ranges::adjacent_find(design_.dishes_m, std::not_equal_to()) != design_.dishes_m.end())
       params += fmt::format(", dishes = [{}]", fmt::join(design_.dishes_m, ", "));
     if (design_.feeds != FeedAngles{})

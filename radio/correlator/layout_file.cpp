@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "radio/correlator/angles.hpp"
-#include "radio/correlator/remarks.hpp"
 #include "radio/correlator/table_file.hpp"
 
 namespace tidelock::radio {
@@ -42,6 +41,8 @@ const Column kDiameter = {{"diameter", "diam", "dishdiam", "dishdiameter"}, kMet
 std::vector<Column> known_columns() {
   std::vector<Column> known = kNames;
   known.push_back(kDiameter);
+  known.push_back({{"beamid", "mount"}});
+  known.push_back({{"address", "sender", "station"}, {"x", "y"}});  // For --source.
   for (const Axes& axes : kAxes) std::ranges::copy(axes.columns, std::back_inserter(known));
   return known;
 }
@@ -65,7 +66,8 @@ bool is_number(const std::string& cell) {
 }
 
 double metres_in(const std::string& cell) {
-  const auto metres = number_in<double>(cell);
+  insist(!cell.empty(), "it has an empty cell; fill that in, or use one separator between values");
+  const auto metres = number_in<double>(cell.ends_with(" m") ? cell.substr(0, cell.size() - 2) : cell);
   insist(std::abs(metres) <= 2e7, fmt::format("'{}' is no distance on the Earth, in metres", cell));
   return metres;
 }
@@ -90,21 +92,26 @@ class LayoutReader {
   void add(Row row) {
     insist(places_.size() < kMaxInputs, fmt::format("give at most {} antennas", kMaxInputs));
     has_header_ = !row.titles.empty();
-    header_ = row.titles;
     if (!has_header_) give_titles(row);
     is_pyuvdatas_ = has_header_ && row.titles.size() == 5 && row.find(kNames.front()) && row.find(kNames.back());
     places_.push_back(place_in(row));
     Station antenna = {.name = name_in(row)};
     for (std::size_t at = 0; at < row.cells.size(); ++at) antenna.columns[row.titles[at]] = row.cells[at];
     file_.antennas.push_back(std::move(antenna));
-    if (const auto diameter = row.find(kDiameter)) file_.dishes_m.push_back(metres_in(*diameter));
+    for (const std::string& title : row.titles) {
+      static const std::vector<Column> kKnown = known_columns();
+      if (!is_among(kKnown, title) && !goes_by(kForPeople, title) && std::ranges::count(file_.other_titles, title) == 0)
+        file_.other_titles.push_back(title);
+    }
+    if (const auto diameter = row.find(kDiameter)) {
+      file_.dishes_m.push_back(metres_in(*diameter));
+      states_dishes_ = !row.unit_of(kDiameter).empty();
+    }
   }
 
-  std::string meaning_of(const Row& row) const {
-    LayoutReader trial = *this;
-    trial.add(row);
-    return fmt::format("{} {} {}", trial.file_.antennas.back().name, fmt::join(trial.places_.back(), " "),
-                       fmt::join(trial.file_.dishes_m, " "));
+  // Whether no order, unit or frame is a default. Places on the Earth's surface show their own.
+  bool is_stated() const {
+    return is_casas_ || (states_dishes_ && (are_in_itrf(places_) || (states_units_ && frame_.has_value())));
   }
 
   LayoutFile finish() && {
@@ -117,38 +124,6 @@ class LayoutReader {
     if (frame_ == LayoutFrame::enu && !is_frame_given_) check_origin();
     for (std::size_t at = 0; at < places_.size(); ++at) file_.antennas[at].position = places_[at];
     return std::move(file_);
-  }
-
-  // X, Y and Z may stand for the axes of any frame.
-  Reading reading() const {
-    const bool is_local = !is_pyuvdatas_ && !are_in_itrf(places_);
-    const LayoutFrame frame = frame_.value_or(is_local ? LayoutFrame::enu : LayoutFrame::itrf);
-    const auto metres = joined(kMetres, words_of("metre meter offset pos position"));
-    const auto degrees = joined(kDegrees, words_of("d dd degree wgs84"));
-    const auto lengths = words_of(
-        "km kms kilometre kilometres kilometer kilometers cm centimetres centimeters mm millimetres millimeters ft "
-        "foot "
-        "feet inches yards miles ns nsec nanoseconds wavelengths lambda");
-    if (frame == LayoutFrame::wgs84) {
-      return {{{words_of("latitude lat north n"), degrees},
-               {words_of("longitude lon long east e"), degrees},
-               {words_of("height h altitude alt elevation elev up z"), metres}},
-              words_of("west"),
-              joined(lengths, kRadians),
-              header_};
-    }
-    if (frame == LayoutFrame::enu) {
-      return {{{words_of("east e easting x"), metres},
-               {words_of("north n northing y"), metres},
-               {words_of("up u height heights h altitude alt elevation elev z"), joined(metres, {"enu", "local"})}},
-              words_of("latitude lat longitude lon long west south down"),
-              joined(lengths, {"itrf", "ecef"}),
-              header_};
-    }
-    Reading reading = {{}, words_of("latitude lat longitude lon long east north"), lengths, header_};
-    for (const Column& axis : kAxes[1].columns)
-      reading.columns.push_back({axis.titles, joined(metres, {"itrf", "ecef", "geocentric"})});
-    return reading;
   }
 
  private:
@@ -172,11 +147,11 @@ class LayoutReader {
 
   // A line may end with words such as station=Ef.
   void give_titles(Row& row) {
+    row.cells = without_empty(row.cells);
     const auto has_title = [](const std::string& cell) { return cell.find('=') != std::string::npos; };
     const auto titled = std::ranges::find_if(row.cells, has_title);
     const Words plain(row.cells.begin(), titled);
-    if (!is_casas_) header_ = row.titles = row.titles_in_remarks(known_columns(), plain.size());
-    if (row.titles.empty()) row.titles = usual_titles(plain);
+    row.titles = usual_titles(plain);
     row.titles.resize(plain.size());
     for (std::string& cell : std::span(titled, row.cells.end())) {
       insist(has_title(cell), fmt::format("write '{}' as TITLE=VALUE", cell));
@@ -196,6 +171,7 @@ class LayoutReader {
                        fmt::join(row.titles, ", ")));
     if (axes->frame) declare(*axes->frame);
     const auto cell = [&](std::size_t axis) { return row.find(axes->columns[axis]).value_or(""); };
+    states_units_ = std::ranges::none_of(axes->columns, [&](const Column& each) { return row.unit_of(each).empty(); });
     if (frame_ != LayoutFrame::wgs84) return {metres_in(cell(0)), metres_in(cell(1)), metres_in(cell(2))};
     const Vector place = {parse_latitude(cell(0)), parse_longitude(cell(1)), metres_in(cell(2))};
     insist(std::abs(place[0]) <= 90 && std::abs(place[1]) <= 360,
@@ -266,7 +242,8 @@ class LayoutReader {
   const bool is_casas_;
   const bool is_frame_given_;
   bool has_header_ = false;
-  std::vector<std::string> header_;             // Or the titles behind a #.
+  bool states_units_ = false;
+  bool states_dishes_ = true;
   std::vector<std::array<double, 4>> numbers_;  // Of the lines that begin with four, under no header.
   bool begins_with_name_ = false;
   bool is_pyuvdatas_ = false;
@@ -287,13 +264,17 @@ auto naming(const std::string& path, Act act) {
 }  // namespace
 
 LayoutFile parse_layout(const std::string& text, const std::string& path, std::optional<Site> site,
-                        std::optional<LayoutFrame> frame) {
+                        std::optional<LayoutFrame> frame, Notes notes) {
   const Settings settings = settings_in(text, path);
   LayoutReader reader = naming(path, [&] { return LayoutReader(settings, site, frame); });
-  const TableKind kind = {known_columns(), ShortRows::refused,
-                          [empty = reader](const Row& row) { return empty.meaning_of(row); }};
-  const auto remarks = for_each_row(text, path, kind, [&](const Row& row) { reader.add(row); });
-  if (!settings.contains("coordsys")) check_remarks(remarks, path, reader.reading());  // CASA's format leaves no doubt.
+  Table table(text, path,
+              {.columns = known_columns(),
+               .header = "name east_m north_m up_m",
+               .has_other_columns = true,
+               .is_at_spaces = settings.contains("coordsys")},
+              notes);
+  table.for_each_row([&](const Row& row) { reader.add(row); });
+  if (!reader.is_stated()) table.allow_defaults();
   return naming(path, [&] { return std::move(reader).finish(); });
 }
 

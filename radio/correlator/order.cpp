@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "radio/correlator/beams.hpp"
 #include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/layout.hpp"
@@ -140,7 +141,8 @@ std::string Order::confirmation(Round carrier, const Correlator& correlator) con
   const Round round = divide_up(std::max(from, carrier), step) * step;
   std::string text = fmt::format("{} from round {}", effect, round);
   if (from != 0 && from < carrier) text += fmt::format(", since round {} was logged already", from);
-  const std::string doubt = scan ? doubt_about(*scan, round, correlator.clock()) : "";
+  std::string doubt = scan ? doubt_about(*scan, round, correlator.clock()) : "";
+  if (scan && doubt.empty()) doubt = beams_flagged_in(*scan, correlator);
   return doubt.empty() ? text : fmt::format("{}, but {}", text, doubt);
 }
 

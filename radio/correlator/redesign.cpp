@@ -26,6 +26,8 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
   design.gain_channels = gain_channels(setup);
   design.known_as.push_back(known_as(setup));
   design.kurtosis_sigmas = value_or(setup, "kurtosis", 0.0);
+  design.kept_lines_hz = value_or(setup, "keep_lines", std::vector<double>{});
+  design.lacks_its_lines = value_or<std::int64_t>(setup, "line_blocks", 0) > 0;
   const std::size_t max_delay = setup.get("max_delay");
   design.spare_delay = max_delay - std::min(max_delay, design.geometric_delay());
 }

@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
-#include <set>
 
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/astrometry.hpp"
-#include "radio/correlator/remarks.hpp"
 #include "radio/correlator/table_file.hpp"
-#include "radio/correlator/time_remarks.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/stages/schedule.hpp"
 
@@ -38,52 +35,62 @@ Form form_of(const std::string& angle) {
   return angle.find_first_not_of("+-.0123456789: ") == std::string::npos ? Form::in_parts : Form::with_unit;
 }
 
-// How a row was written.
-struct Forms {
-  std::vector<std::string> header;
-  Form ra;
-  Form dec;
-  auto operator<=>(const Forms&) const = default;
-};
-
-Reading reading_of(std::vector<Column> columns, const Forms& forms) {
-  const auto hours = words_of("h hr hrs hour hours hourangle hms hh hhmmss");
-  const auto degrees = words_of("d deg degs degree degrees");
-  const auto equinox = words_of("j2000 2000 icrs fk5");
-  columns[0] = {joined(columns[0].titles, words_of("t date when ut")), words_of("s sec secs seconds iso yyyymmdd hh")};
-  columns[1] = {joined(columns[1].titles, words_of("src object obj"))};
-  columns[2] = {joined(columns[2].titles, words_of("raj ascension alpha")),
-                joined(forms.ra == Form::lone ? degrees : hours, equinox)};
-  columns[3] = {joined(columns[3].titles, words_of("decj de decl delta")),
-                joined(joined(degrees, equinox), words_of("calibrator target intent"))};
-  if (forms.ra == Form::with_unit) columns[2].units.clear();
-  if (forms.dec == Form::in_parts) columns[3].units = joined(columns[3].units, words_of("dms dd ddmmss"));
-  if (forms.dec == Form::with_unit) columns[3].units.clear();
-  auto other_units = words_of("b1950 1950 19500 b19500 fk4 galactic ecliptic apparent lst");
-  if (forms.ra == Form::lone) other_units = joined(other_units, words_of("hr hrs hour hours hourangle"));
-  if (forms.ra == Form::lone || forms.dec == Form::lone) other_units = joined(other_units, kRadians);
-  return {columns, words_of("l b glon glat az el alt ha lst mjd"), other_units, forms.header};
+// RA and Dec may each be followed by a frame and a unit, in either order.
+std::vector<std::string> with_frames(const std::vector<std::string>& units) {
+  std::vector<std::string> all = units;
+  for (const std::string frame : {"j2000", "icrs"}) {
+    all.push_back(frame);
+    for (const std::string& unit : units) all.insert(all.end(), {frame + unit, unit + frame});
+  }
+  return all;
 }
 
+const std::vector<Column> kColumns = {{{"time", "utc", "start", "starttime"}, {"utc", "s", "seconds"}},
+                                      {{"field", "name", "source", "target"}, {"name"}},
+                                      {{"ra", "rightascension"}, with_frames({"deg", "degrees", "hms"})},
+                                      {{"dec", "de", "declination"}, with_frames(kDegrees)},
+                                      {{"intent", "type"}}};
+constexpr const char* kHeader = "time_utc field ra_j2000_deg dec_j2000_deg intent";
+const Column& kTime = kColumns[0];
+const Column& kRa = kColumns[2];
+const Column& kDec = kColumns[3];
+
+bool has(const std::string& text, const char* part) { return text.find(part) != std::string::npos; }
+
 // A lone number is read as degrees, and a right ascension with colons as hours. A title must not say otherwise.
-void check_units(const Row& row, const Column& ra, const Column& dec) {
-  for (std::size_t at = 0; at < row.titles.size(); ++at) {
-    const std::string& title = row.titles[at];
-    const std::string& cell = row.cells[at];
-    if (!begins_as_number(cell) || (!goes_by(ra, title) && !goes_by(dec, title))) continue;
-    const bool is_lone = form_of(cell) == Form::lone;
-    const bool has_parts = form_of(cell) == Form::in_parts;
-    insist(
-        title.ends_with("ms") ? !is_lone : !(has_parts && goes_by(ra, title) && title.find("deg") != std::string::npos),
-        fmt::format("'{}' would not be read in its column's unit; write it as 19h39m25.03s or 294d51m15s", cell));
-  }
+void check_unit(const Row& row, const Column& column) {
+  const std::string cell = row.find(column).value_or("");
+  const std::string unit = row.unit_of(column);
+  const bool is_misread = has(unit, "ms") ? form_of(cell) == Form::lone
+                                          : &column == &kRa && has(unit, "deg") && form_of(cell) == Form::in_parts;
+  insist(!begins_as_number(cell) || !is_misread,
+         fmt::format("'{}' would not be read in its column's unit; write it as 19h39m25.03s or 294d51m15s", cell));
+}
+
+// Whether the header or the cell gives the zone of a time, or the unit of an offset.
+bool states_time(const Row& row) {
+  const std::string time = row.find(kTime).value_or("");
+  const std::string unit = row.unit_of(kTime);
+  if (time.starts_with('+')) return time.ends_with('s') || unit.starts_with('s') || number_in<double>(time) == 0;
+  const bool has_zone = time.find_first_not_of("0123456789:.", time.find(':')) != std::string::npos;
+  return has_zone || unit == "utc" || std::ranges::count(row.titles, "utc") > 0;
+}
+
+// Whether they give the frame and the units of a place.
+bool states_place(const Row& row) {
+  const std::string ra = row.unit_of(kRa);
+  const std::string dec = row.unit_of(kDec);
+  return (has(ra + dec, "j2000") || has(ra + dec, "icrs")) &&
+         (has(ra, "deg") || has(ra, "hms") || form_of(row.find(kRa).value_or("")) == Form::with_unit) &&
+         (has(dec, "deg") || form_of(row.find(kDec).value_or("")) != Form::lone);
 }
 
 }  // namespace
 
 Round ScanClock::round_at(const std::string& time) const {
-  const double seconds =
-      time.starts_with('+') ? number_in<double>(time) : seconds_from(observation.start, parse_exact_utc(time));
+  const double seconds = time.starts_with('+')
+                             ? number_in<double>(time.substr(0, time.size() - (time.ends_with('s') ? 1 : 0)))
+                             : seconds_from(observation.start, parse_exact_utc(time));
   insist(seconds >= 0, fmt::format("{} is before the observation starts", time));
   insist(seconds < observation.lasts_seconds(),
          fmt::format("{} is after the delay model ends; `correlator --days` makes it longer", time));
@@ -117,37 +124,25 @@ Scan parse_scan(Round from, Words after_time, const Observation& observation) {
                    intent == "target" ? Intent::target : Intent::calibrator, observation);
 }
 
-std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock) {
+std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock,
+                                 Notes notes) {
   std::vector<Scan> scans;
-  const std::vector<Column> columns = {{{"time", "utc", "start", "starttime"}, {"utc"}},
-                                       {{"field", "name", "source", "target"}, {"name"}},
-                                       {{"ra", "raj2000", "rightascension"}, {"deg", "degrees", "hms"}},
-                                       {{"dec", "decj2000", "dej2000", "declination"}, kDegrees},
-                                       {{"intent", "type"}}};
-  const auto scan_in = [&](const Row& row) {
-    const std::vector<std::string> words = row.in_order(columns, 4);
+  Table table(text, path, {.columns = kColumns, .header = kHeader, .may_end_early = true}, notes);
+  bool is_stated = true;
+  table.for_each_row([&](const Row& row) {
+    const std::vector<std::string> words = row.titles.empty() ? without_empty(row.cells) : row.in_order(kColumns, 4);
     insist(!words.empty(), fmt::format("write a scan as {}", kScanForms));
-    check_units(row, columns[2], columns[3]);
-    return parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
-  };
-  const auto meaning_of = [&](const Row& row) { return to_parameter({scan_in(row.with_titles(columns, 4))}); };
-  std::set<Forms> forms;
-  std::vector<std::string> times;
-  const auto remarks = for_each_row(text, path, {columns, ShortRows::allowed, meaning_of}, [&](const Row& written) {
-    const Row row = written.with_titles(columns, 4);
-    const std::vector<std::string> words = row.in_order(columns, 4);
-    const Scan scan = scan_in(row);
+    insist(without_empty(words) == words, "it has an empty cell; fill that in, or use one separator between values");
+    check_unit(row, kRa);
+    check_unit(row, kDec);
+    const Scan scan = parse_scan(clock.round_at(words[0]), Words(words).subspan(1), clock.observation);
     insist(scans.empty() || divide_up(scans.back().from, clock.integration) < divide_up(scan.from, clock.integration),
            "begin each scan at least an integration after the last");
     scans.push_back(scan);
-    times.push_back(words[0]);
-    if (scan.intent == Intent::idle) return;
-    const std::vector<std::string> whole = with_whole_angles(Words(words).subspan(1));
-    const bool is_whole = whole[2].find_first_not_of("+-0123456789") == std::string::npos;  // As good as -40:00:00.
-    forms.insert({row.titles, form_of(whole[1]), is_whole ? Form::in_parts : form_of(whole[2])});
+    is_stated =
+        is_stated && !row.titles.empty() && states_time(row) && (scan.intent == Intent::idle || states_place(row));
   });
-  for (const Forms& each : forms) check_remarks(remarks, path, reading_of(columns, each));
-  check_time_remarks(remarks, path, times);
+  if (!is_stated) table.allow_defaults(" (or ra_j2000_hms; and write an offset as +30s)");
   insist(!scans.empty(), fmt::format("{} has no scans; write a line for each: {}", path, kScanForms));
   return scans;
 }

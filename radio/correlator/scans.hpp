@@ -1,7 +1,7 @@
 // Scans as an astronomer writes them, in a schedule file or in an order.
 #pragma once
 
-#include "radio/correlator/lines.hpp"
+#include "radio/correlator/table.hpp"
 #include "radio/stages/geometry.hpp"
 
 namespace tidelock::radio {
@@ -16,7 +16,7 @@ struct ScanClock {
   Round integration = 0;
   Round step = 0;
 
-  // TIME is in UTC, as 2027-01-31T23:59:00, or +SECONDS from the start. Gives the first round that begins then
+  // TIME is in UTC, as 2027-01-31T23:59:00, or +SECONDS[s] from the start. Gives the first round that begins then
   // or later, and is a multiple of the step. Throws BadInput.
   Round round_at(const std::string& time) const;
 };
@@ -27,7 +27,8 @@ Direction parse_direction(const std::string& ra, const std::string& dec);
 // These throw BadInput, also for a field that never rises.
 Scan make_scan(Round from, const std::string& field, Direction centre, Intent intent, const Observation& observation);
 Scan parse_scan(Round from, Words after_time, const Observation& observation);
-std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock);
+std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock,
+                                 Notes notes = Notes::doubted);
 
 // A warning if the field is below the horizon at a round, or else nothing.
 std::string doubt_about(const Scan& scan, Round round, const ScanClock& clock);

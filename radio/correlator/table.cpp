@@ -9,6 +9,11 @@ using Cells = std::vector<std::string>;
 
 }  // namespace
 
+Cells without_empty(Cells cells) {
+  std::erase(cells, "");
+  return cells;
+}
+
 Cells without_empty_end(Cells cells) {
   while (!cells.empty() && cells.back().empty()) cells.pop_back();
   return cells;
@@ -20,20 +25,8 @@ bool goes_by(const Column& column, const std::string& title) {
   });
 }
 
-Cells Row::titles_in_remarks(std::span<const Column> known, std::size_t count) const {
-  const auto is_known = [&](const std::string& title) {
-    return std::ranges::any_of(known, [&](const Column& column) { return goes_by(column, title); });
-  };
-  for (auto remark = remarks.rbegin(); remark != remarks.rend(); ++remark) {
-    Cells found(remark->size());
-    std::ranges::transform(*remark, found.begin(), title_of);
-    if (found.size() == count && std::ranges::all_of(found, is_known)) return found;
-  }
-  return {};
-}
-
-Row Row::with_titles(std::span<const Column> columns, std::size_t needed) const {
-  return {titles.empty() && cells.size() >= needed ? titles_in_remarks(columns, cells.size()) : titles, cells};
+bool is_among(std::span<const Column> columns, const std::string& title) {
+  return std::ranges::any_of(columns, [&](const Column& column) { return goes_by(column, title); });
 }
 
 std::optional<std::string> Row::find(const Column& column) const {
@@ -46,15 +39,17 @@ std::optional<std::string> Row::find(const Column& column) const {
   return cell;
 }
 
+std::string Row::unit_of(const Column& column) const {
+  for (const std::string& title : titles) {
+    for (const std::string& unit : column.units) {
+      if (std::ranges::any_of(column.titles, [&](const std::string& own) { return title == own + unit; })) return unit;
+    }
+  }
+  return "";
+}
+
 Cells Row::in_order(std::span<const Column> columns, std::size_t needed) const {
   if (titles.empty()) return cells;
-  Cells known;
-  for (const Column& column : columns) known.push_back(column.titles[0]);
-  for (const std::string& title : titles) {
-    insist(goes_by(kForPeople, title) ||
-               std::ranges::any_of(columns, [&](const Column& each) { return goes_by(each, title); }),
-           fmt::format("the header has a column '{}'; use only {} and notes", title, fmt::join(known, ", ")));
-  }
   Cells ordered;
   for (const Column& column : columns) {
     const std::optional<std::string> cell = find(column);

@@ -4,251 +4,244 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/tokenizer.hpp>
+#include <regex>
 
 namespace tidelock::radio {
 namespace {
 
 using Cells = std::vector<std::string>;
 constexpr std::size_t kFewestColumns = 3;
+constexpr std::size_t kLongestShown = 60;
 constexpr std::array kSpreadsheetsErrors = {"#N/A",  "#DIV/0!", "#VALUE!", "#REF!",
                                             "#NUM!", "#NAME?",  "#NULL!",  "#ERROR!"};
 
-// A comma among semicolons or tabs is part of a number. One that stands beside a tab still divides.
-std::optional<char> divider_of(const std::string& line) {
+// A line with no separator in it is divided at spaces.
+Cells cells_of(const std::string& line, char separator) {
+  Cells cells;
+  if (separator != ' ' && boost::trim_copy(line).find(separator) != std::string::npos) {
+    // A mark for seconds of arc opens no quotation.
+    const bool quotes = line.starts_with('"') || line.find({separator, '"'}) != std::string::npos ||
+                        line.find(" \"") != std::string::npos;
+    const boost::escaped_list_separator<char> divide("", {separator}, quotes ? "\"" : "");
+    for (const std::string& cell : boost::tokenizer(line, divide)) cells.push_back(boost::trim_copy(cell));
+    return cells;
+  }
+  for (const std::string& word : words_of(line)) {
+    if (!cells.empty() && (word.starts_with('(') || word.starts_with('['))) {
+      cells.back() += word;  // A title's unit.
+    } else {
+      const bool quoted = word.size() > 1 && word.starts_with('"') && word.ends_with('"');
+      cells.push_back(quoted ? word.substr(1, word.size() - 2) : word);
+    }
+  }
+  return cells;
+}
+
+// A comma among semicolons or tabs is part of a cell. One that stands beside a tab still divides.
+char separator_of(const std::string& line) {
   const auto has = [&](const char* part) { return line.find(part) != std::string::npos; };
   if (has(";")) return ';';
   if (has(",") && (!has("\t") || has(",\t"))) return ',';
-  return std::nullopt;
+  return has("\t") && without_empty(cells_of(line, '\t')).size() >= kFewestColumns ? '\t' : ' ';
 }
 
-Cells cells_of(const std::string& line, std::optional<char> divider) {
-  Cells cells;
-  if (divider) {
-    // A mark for seconds of arc opens no quotation.
-    const bool quotes = line.starts_with('"') || line.find({*divider, '"'}) != std::string::npos ||
-                        line.find(" \"") != std::string::npos;
-    const boost::escaped_list_separator<char> separator("", {*divider}, quotes ? "\"" : "");
-    for (const std::string& cell : boost::tokenizer(line, separator)) cells.push_back(boost::trim_copy(cell));
-  } else {
-    for (const std::string& word : words_of(line)) {
-      if (!cells.empty() && (word.starts_with('(') || word.starts_with('['))) {
-        cells.back() += word;  // A title's unit.
-      } else {
-        const bool quoted = word.size() > 1 && word.starts_with('"') && word.ends_with('"');
-        cells.push_back(quoted ? word.substr(1, word.size() - 2) : word);
-      }
-    }
-  }
-  return cells;
+// Between tabs, an empty title other than the first only lines the others up.
+Cells titles_of(const std::string& line) {
+  const char separator = separator_of(line);
+  Cells titles = without_empty_end(cells_of(line, separator));
+  if (separator == '\t') titles.erase(std::remove(titles.begin() + 1, titles.end(), ""), titles.end());
+  std::ranges::transform(titles, titles.begin(), title_of);
+  return titles;
 }
 
-Cells without_empty(Cells cells) {
-  std::erase(cells, "");
-  return cells;
+// A spreadsheet has a # in a cell that it could not work out, and may have one in a note with values after it.
+std::size_t start_of_comment(const std::string& line, char separator, const Cells& titles) {
+  const std::size_t hash = line.find('#');
+  if (hash == std::string::npos || separator == ' ' || line.find(separator) == std::string::npos) return hash;
+  const Cells cells = cells_of(line, separator);
+  const std::size_t at =
+      std::ranges::find_if(cells, [](const auto& cell) { return cell.find('#') != cell.npos; }) - cells.begin();
+  if (at == cells.size()) return hash;
+  insist(std::ranges::count(kSpreadsheetsErrors, cells[at]) == 0,
+         fmt::format("'{}' is a spreadsheet's mark of an error; mend that cell", cells[at]));
+  return at > 0 && cells.size() == titles.size() && goes_by(kForPeople, titles[at]) ? std::string::npos : hash;
 }
 
-bool has_inner_tab(const std::string& line) { return boost::trim_copy(line).find('\t') != std::string::npos; }
+std::string before_hash(const std::string& line) { return line.substr(0, line.find('#')); }
+std::string behind_hash(const std::string& line) {
+  return boost::trim_copy_if(line.substr(line.find('#')), boost::is_any_of("# \t"));
+}
+bool is_setting(const std::string& cell) { return cell.find('=') != std::string::npos; }
 
-struct Header {
-  Cells cells;
-  std::optional<char> divider = std::nullopt;
+bool is_like(const std::string& cell, const std::regex& form) {
+  return cell.size() <= kLongestShown && std::regex_match(cell, form);
+}
+bool has_comma(const std::string& cell) {
+  static const std::regex kForm(R"([-+]?[\d:]+,\d+([eE][-+]?\d+)?)");
+  return is_like(cell, kForm);
+}
 
-  static Header in(const std::string& line) {
-    std::optional<char> divider = divider_of(boost::trim_copy(line));
-    if (!divider && without_empty(cells_of(line, '\t')).size() >= kFewestColumns) divider = '\t';
-    return {without_empty_end(cells_of(line, divider)), divider};
-  }
-  static bool is_of_notes(const std::string& cell) { return !cell.empty() && goes_by(kForPeople, title_of(cell)); }
-};
-
-// One way to read a line.
-struct Division {
-  Cells header;
-  Cells cells;
-  bool is_at_spaces = false;
-};
-
-class TableReader {
- public:
-  explicit TableReader(const TableKind& kind) : kind_(kind) {}
-
-  // Every line is surveyed before any is read.
-  void survey(const std::string& line) {
-    const Cells words = words_of(line);
-    if (std::ranges::none_of(words, begins_as_number)) return;
-    most_words_ = std::max(most_words_, words.size());
-    const Cells cells = without_empty_end(cells_of(line.substr(0, line.find('#')), '\t'));
-    if (std::ranges::count(cells, "") > 0) widest_with_gap_ = std::max(widest_with_gap_, cells.size());
-  }
-
-  void read(std::string line, const std::function<void(const Row&)>& take) {
-    ++lines_;
-    if (line.starts_with("\"#")) std::erase(line, '"');  // A spreadsheet quotes a comment that has a comma.
-    const std::size_t hash = start_of_comment(line);
-    const std::string content = line.substr(0, hash);
-    const Header header = Header::in(content);
-    const bool has_numbers = std::ranges::any_of(header.cells, begins_as_number);
-    if (hash != std::string::npos && !has_numbers) note_comment(line.substr(hash), header.cells.empty());
-    if (header.cells.empty()) return;
-    const std::size_t length = header.divider == '\t' ? cells_of(content, {}).size() : header.cells.size();
-    if (!has_rows_ && !has_numbers && length > header_.cells.size()) {
-      header_ = header;
-      header_words_ = cells_of(content, {});
-      return;
-    }
-    take(row_of(divide(content)));
-    above_ = row_.cells;
-    has_rows_ = true;
-  }
-
-  std::vector<Remark> finish(const std::string& path) && {
-    insist(has_rows_ || header_.cells.empty(), path + " has no line with a number in it");
-    return std::move(remarks_);
-  }
-
- private:
-  // A spreadsheet has a # in a cell that it could not work out, and may have one in a note with values after it.
-  std::size_t start_of_comment(const std::string& line) const {
-    const std::size_t hash = line.find('#');
-    if (hash == std::string::npos) return hash;
-    const Cells cells = cells_of(line, header_.divider ? header_.divider : Header::in(line).divider.value_or('\t'));
-    const auto cell = std::ranges::find_if(cells, [](const auto& each) { return each.find('#') != each.npos; });
-    const std::size_t at = cell - cells.begin();
-    insist(cells.size() == 1 || std::ranges::count(kSpreadsheetsErrors, cells.at(at)) == 0,
-           fmt::format("'{}' is a spreadsheet's mark of an error; mend that cell", cells.at(at)));
-    const bool is_in_note = !boost::trim_copy(line).starts_with('#') && cells.size() == header_.cells.size() &&
-                            Header::is_of_notes(header_.cells[at]);
-    return is_in_note ? std::string::npos : hash;
-  }
-
-  void note_comment(const std::string& comment, bool is_alone) {
-    const std::string text = boost::trim_copy_if(comment, boost::is_any_of("# \t"));
-    remarks_.push_back({text, lines_, has_rows_});
-    const Header header = Header::in(text);
-    const Cells cells = header.divider == '\t' ? without_empty(header.cells) : header.cells;
-    if (has_rows_ || !is_alone || cells.size() < kFewestColumns || std::ranges::any_of(cells, begins_as_number)) return;
-    if (header.divider == '\t') row_.remarks.push_back(cells_of(text, {}));
-    row_.remarks.push_back(cells);
-    const std::size_t known = std::ranges::count_if(cells, [&](const std::string& cell) {
-      return std::ranges::any_of(kind_.columns, [&](const Column& column) { return goes_by(column, title_of(cell)); });
-    });
-    if (known < kFewestColumns) return;
-    has_tabs_behind_hash_ = header.divider == '\t';
-    columns_behind_hash_ = std::max(columns_behind_hash_, has_tabs_behind_hash_ ? cells.size() : known);
-  }
-
-  const Row& row_of(const Division& division) {
-    row_.cells = without_empty_end(division.cells);
-    row_.titles.resize(division.header.size());
-    std::ranges::transform(division.header, row_.titles.begin(), title_of);
-    if (row_.titles.empty()) return row_;
-    const bool may_end_early = kind_.short_rows == ShortRows::allowed || !division.is_at_spaces;
-    insist(row_.cells.size() == row_.titles.size() || (row_.cells.size() < row_.titles.size() && may_end_early),
-           fmt::format("this line has {} values, but the header has {} columns ({}); put a # before any caption",
-                       row_.cells.size(), row_.titles.size(), fmt::join(row_.titles, ", ")));
-    row_.cells.resize(row_.titles.size());
-    const std::string& last = row_.cells.back();
-    insist(!division.is_at_spaces || !goes_by(kForPeople, row_.titles.back()) || !begins_as_number(last),
-           fmt::format("'{}' could be a note, or a value that a space in a name has moved; use commas", last));
-    return row_;
-  }
-
-  std::optional<std::string> meaning_of(const Division& division) {
-    try {
-      return kind_.meaning_of(row_of(division));
-    } catch (const BadInput&) {
-      return std::nullopt;
-    }
-  }
-
-  // Whether it would make sense if its empty cells were filled in, and its names had no spaces.
-  bool lacks_only_values(const Division& division) {
-    Division with_zeros = division;
-    Division as_above = division;
-    for (std::size_t at = 0; at < division.cells.size(); ++at) {
-      if (!division.cells[at].empty()) continue;
-      with_zeros.cells[at] = '0';
-      if (at < above_.size()) as_above.cells[at] = above_[at];
-    }
-    Division unspaced = with_zeros;
-    for (std::string& cell : unspaced.cells) std::ranges::replace(cell, ' ', '_');
-    return meaning_of(with_zeros) || meaning_of(as_above) || meaning_of(unspaced);
-  }
-
-  Division divide(const std::string& line) {
-    const bool has_tabs = has_inner_tab(line);
-    std::optional<char> divider = divider_of(boost::trim_copy(line));
-    if (header_.divider && (header_.divider != '\t' || has_tabs)) divider = header_.divider;
-    if (divider && divider != '\t') return {header_.cells, cells_of(line, divider)};
-    const Division words = {without_empty(header_.cells), cells_of(line, {}), true};
-    Division likeliest = has_tabs ? divide_at_tabs(cells_of(line, '\t'), words) : words;
-    if (header_.divider != '\t' || header_words_.size() == words.header.size() || meaning_of(likeliest))
-      return likeliest;
-    // The header may have been typed with both tabs and spaces too.
-    const Division typed = {header_words_, words.cells, true};
-    return meaning_of(typed) ? typed : likeliest;
-  }
-
-  // If no way makes sense, it gives the one whose error will say most.
-  Division divide_at_tabs(Cells cells, const Division& words) {
-    const bool is_under_tabs = header_.cells.empty() ? has_tabs_behind_hash_ : header_.divider == '\t';
-    std::size_t columns = header_.cells.size();
-    if (columns == 0) columns = is_under_tabs ? columns_behind_hash_ : std::max(columns_behind_hash_, most_words_);
-    while (cells.size() > columns && cells.back().empty()) cells.pop_back();
-    const Division each = {header_.cells, cells};
-    const Division runs = {words.header, without_empty(cells), !is_under_tabs};
-    const bool is_whole = cells.size() == columns;
-    const bool has_gap = runs.cells.size() < cells.size();
-    if (is_under_tabs && is_whole && meaning_of(each)) return each;
-
-    // Notes and empty cells would take in whatever a space had moved, so there it shows nothing if words make sense.
-    const bool has_room = cells.back().empty() || std::ranges::any_of(header_.cells, Header::is_of_notes);
-    std::vector<Division> ways;
-    if (!(is_under_tabs && is_whole && has_room) && meaning_of(words)) ways.push_back(words);
-    if ((is_under_tabs || ways.empty()) && meaning_of(runs)) ways.push_back(runs);
-    const bool is_lined_up = widest_with_gap_ > columns;
-    if ((has_gap || (is_under_tabs && ways.empty())) && cells.size() <= columns && stand_under_titles(cells) &&
-        (meaning_of(each) || (!is_lined_up && lacks_only_values(each))))
-      ways.push_back(each);
-    if (ways.empty()) return !is_under_tabs ? words : cells.size() <= columns ? each : runs;
-    for (const Division& other : ways) {
-      insist(meaning_of(other) == meaning_of(ways[0]),
-             fmt::format("its tabs and spaces could mean '{}' or '{}'; fill any empty cell, or use commas",
-                         fmt::join(other.cells, ","), fmt::join(ways[0].cells, ",")));
-    }
-    return ways[0];
-  }
-
-  // But for the first, in which pandas numbers its rows.
-  bool stand_under_titles(const Cells& cells) const {
-    for (std::size_t at = 1; at < std::min(cells.size(), header_.cells.size()); ++at) {
-      if (header_.cells[at].empty() && !cells[at].empty()) return false;
-    }
-    return true;
-  }
-
-  const TableKind& kind_;
-  std::size_t most_words_ = 0;
-  std::size_t widest_with_gap_ = 0;  // In cells between tabs.
-  std::size_t lines_ = 0;
-  bool has_rows_ = false;
-  Header header_;
-  Cells header_words_;
-  std::size_t columns_behind_hash_ = 0;
-  bool has_tabs_behind_hash_ = false;
-  Cells above_;
-  Row row_;
-  std::vector<Remark> remarks_;
-};
+// 1,234 could be a thousand, so it takes a number such as 0,5 to show it, and none with a point.
+bool shows_decimal_commas(const Cells& cells) {
+  static const std::regex kThousands(R"([-+]?[1-9]\d{0,2},\d{3})");
+  static const std::regex kPoint(R"([-+]?[\d,]*\.[\d,]+)");
+  return std::ranges::any_of(cells, [](const auto& cell) { return has_comma(cell) && !is_like(cell, kThousands); }) &&
+         std::ranges::none_of(cells, [](const auto& cell) { return is_like(cell, kPoint); });
+}
 
 }  // namespace
 
-std::vector<Remark> for_each_row(const std::string& text, const std::string& path, const TableKind& kind,
-                                 const std::function<void(const Row&)>& take) {
-  TableReader reader(kind);
-  for_each_raw_line(text, path, [&](const std::string& line) { reader.survey(line); });
-  for_each_raw_line(text, path, [&](const std::string& line) { reader.read(line, take); });
-  return std::move(reader).finish(path);
+Table::Table(const std::string& text, std::string path, TableKind kind, Notes notes)
+    : path_(std::move(path)), kind_(std::move(kind)), notes_(notes) {
+  std::size_t number = 0;
+  for_each_raw_line(text, path_, [&](std::string line) {
+    ++number;
+    if (line.starts_with("\"#")) std::erase(line, '"');  // A spreadsheet quotes a comment that has a comma.
+    if (number == 1 && line.starts_with("sep=")) return;
+    if (before_hash(line).find_first_not_of(" \t,;\"-=") != std::string::npos) return rows_.push_back({number, line});
+    if (start_of_comment(line, separator_of(line), {}) != std::string::npos)
+      comments_.push_back({number, behind_hash(line)});
+  });
+  find_header();
+  if (rows_.empty()) return;
+  if (separator_ == ' ' && !kind_.is_at_spaces) separator_ = separator_of(before_hash(rows_[0].text));
+  if (titles_.empty() && !kind_.is_at_spaces) find_header_behind_hash();
+  for (const Line& comment : comments_) note_text(comment);
+  if (separator_ != ';' && separator_ != '\t') return;
+  Cells all;
+  for (const Line& row : rows_) std::ranges::copy(cells_of(before_hash(row.text), separator_), std::back_inserter(all));
+  has_decimal_commas_ = shows_decimal_commas(all);
+}
+
+// It is the line with the most known titles. What comes before it is a caption, and has no number but within a cell.
+void Table::find_header() {
+  const auto known = [&](const Line& line) {
+    return std::ranges::count_if(titles_of(before_hash(line.text)),
+                                 [&](const std::string& title) { return is_among(kind_.columns, title); });
+  };
+  const auto is_row = [](const Line& line) {
+    const std::string text = before_hash(line.text);
+    const Cells cells = without_empty(cells_of(text, separator_of(text)));
+    return begins_as_number(cells.empty() ? "" : cells[0]) || std::ranges::count_if(cells, begins_as_number) > 1;
+  };
+  const auto first_row = std::ranges::find_if(rows_, is_row);
+  const auto header = std::ranges::max_element(rows_.begin(), first_row, {}, known);
+  if (header == first_row || std::ranges::any_of(titles_of(before_hash(header->text)), begins_as_number)) return;
+  std::for_each(rows_.begin(), header, [&](const Line& caption) { note_text(caption); });
+  if (header->text.find('#') != std::string::npos) note_text({header->number, behind_hash(header->text)});
+  take_header({header->number, before_hash(header->text)});
+  separator_ = separator_of(before_hash(header->text));
+  rows_.erase(rows_.begin(), header + 1);
+  std::erase_if(rows_,
+                [&](const Line& line) { return titles_of(line.text) == titles_; });  // Of files that were joined.
+}
+
+// numpy and many people put a # before the header.
+void Table::find_header_behind_hash() {
+  std::size_t widest = kFewestColumns;
+  for (const Line& row : rows_) {
+    const Cells cells = without_empty(cells_of(before_hash(row.text), separator_));
+    widest = std::max(widest, cells.size() - std::ranges::count_if(cells, is_setting));
+  }
+  const auto is_header = [&](const Line& comment) {
+    const Cells titles = titles_of(comment.text);
+    const std::size_t known =
+        std::ranges::count_if(titles, [&](const std::string& title) { return is_among(kind_.columns, title); });
+    return titles.size() >= widest && known >= kFewestColumns &&
+           known + std::ranges::count_if(titles, std::bind_front(goes_by, kForPeople)) == titles.size();
+  };
+  const auto header = std::ranges::find_if(comments_, is_header);
+  if (header == comments_.end() || header->number > rows_[0].number) return;
+  take_header(*header);
+  for (const Line& other : comments_) {
+    insist(!is_header(other) || titles_of(other.text) == titles_,
+           fmt::format("{}:{}: this is another header than line {}; keep one", path_, other.number, header->number));
+  }
+  std::erase_if(comments_, is_header);
+}
+
+void Table::take_header(const Line& line) {
+  titles_ = titles_of(line.text);
+  for (const std::string& title : titles_) {
+    if (is_among(kind_.columns, title) || goes_by(kForPeople, title)) continue;
+    const bool is_in_another_unit = std::ranges::any_of(kind_.columns, [&](const Column& column) {
+      return !column.units.empty() && title.starts_with(column.titles[0]);
+    });
+    insist(kind_.has_other_columns || (notes_ == Notes::ignored && !is_in_another_unit),
+           fmt::format("{}:{}: the header has a column '{}', which would not be read; use only those of `{}` and notes",
+                       path_, line.number, title, kind_.header));
+    note(line.number, fmt::format("the column '{}'", title));
+  }
+}
+
+Row Table::row_of(const Line& line) {
+  const std::size_t hash = start_of_comment(line.text, separator_, titles_);
+  if (hash != std::string::npos) note_text({line.number, behind_hash(line.text.substr(hash))});
+  const std::string text = line.text.substr(0, hash);
+  Row row = {titles_, cells_of(text, separator_)};
+  for (std::string& cell : row.cells) {
+    if (has_decimal_commas_ && has_comma(cell)) std::ranges::replace(cell, ',', '.');
+  }
+  const std::size_t written = row.cells.size();
+  row.cells = without_empty_end(row.cells);
+  for (const std::string& cell : Words(row.cells).subspan(std::min(titles_.size(), row.cells.size()))) {
+    if (is_setting(cell) && !is_among(kind_.columns, title_of(cell.substr(0, cell.find('=')))))
+      note_text({line.number, cell});
+  }
+  if (titles_.empty()) return row;
+  // With a value for every column, any more tabs can only line them up.
+  if (separator_ == '\t' && without_empty(row.cells).size() == titles_.size()) row.cells = without_empty(row.cells);
+  while (row.cells.size() > row.titles.size() && is_setting(row.cells[row.titles.size()])) {
+    std::string& cell = row.cells[row.titles.size()];
+    row.titles.push_back(title_of(cell.substr(0, cell.find('='))));
+    insist(kind_.has_other_columns, fmt::format("'{}' is under no title", cell));
+    cell.erase(0, cell.find('=') + 1);
+  }
+  const auto missing = std::span(titles_).subspan(std::min(written, titles_.size()));
+  insist(row.cells.size() <= row.titles.size() &&
+             (kind_.may_end_early || std::ranges::all_of(missing, std::bind_front(goes_by, kForPeople))),
+         fmt::format("this line has {} values{}, but the header has {} columns ({}); give each row one for each, with "
+                     "one kind of separator, and put a # before any other text",
+                     row.cells.size(), separator_ == '\t' ? " between tabs" : "", titles_.size(),
+                     fmt::join(titles_, ", ")));
+  row.cells.resize(row.titles.size());
+  for (std::size_t at = 0; at < titles_.size(); ++at) {
+    const std::string& cell = row.cells[at];
+    if (!goes_by(kForPeople, titles_[at])) continue;
+    insist(separator_ != ' ' || !begins_as_number(cell),
+           fmt::format("'{}' could be a note, or a value that a space in a name has moved; use commas", cell));
+    if (!titles_[at].empty() || !begins_as_number(cell)) note_text({line.number, cell});
+  }
+  return row;
+}
+
+void Table::for_each_row(const std::function<void(const Row&)>& take) {
+  for (const Line& line : rows_) {
+    try {
+      take(row_of(line));
+    } catch (const BadInput& error) {
+      throw BadInput(fmt::format("{}:{}: {}", path_, line.number, error.what()));
+    }
+  }
+}
+
+void Table::note(std::size_t line, const std::string& what) {
+  if (!first_note_ || line < first_note_->number) first_note_ = {line, what};
+}
+
+// A rule of dashes says nothing.
+void Table::note_text(const Line& line) {
+  if (line.text.find_first_not_of(" \t,;#*=_-") == std::string::npos) return;
+  note(line.number,
+       fmt::format("the note '{:.{}}'", boost::trim_copy_if(line.text, boost::is_any_of(" \t,;")), kLongestShown));
+}
+
+void Table::allow_defaults(std::string_view advice) const {
+  if (!first_note_ || notes_ == Notes::ignored) return;
+  throw BadInput(
+      fmt::format("{}:{}: {} is not read, and could give another order or unit than the usual; state them in "
+                  "a header, such as `{}`{}, or if it does not, give `correlator --ignore-notes`",
+                  path_, first_note_->number, first_note_->text, kind_.header, advice));
 }
 
 }  // namespace tidelock::radio

@@ -9,8 +9,8 @@
 //           `moving_window`, which very few channels need: the window then follows the remainder of the delay too;
 //           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
 //           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
-//           than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `line_blocks`: see
-//           line_finder.hpp; `line_stride`: see slow_line_finder.hpp; `short_windows`: see kurtosis.hpp;
+//           than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `keep_lines`, the
+//           lowest and highest frequency of each range that it leaves alone; `short_windows`: see kurtosis.hpp;
 //           `restore_clipped`: see polyphase.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
@@ -48,9 +48,6 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
           "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
   return corrections;
 }
-
-std::size_t line_blocks(const Setup& setup) { return value_or<std::int64_t>(setup, "line_blocks", 0); }
-std::size_t line_stride(const Setup& setup) { return value_or<std::int64_t>(setup, "line_stride", 0); }
 
 // They then cannot share a table with the graph's own gains.
 bool has_foreign_orders(const Setup& setup) { return order_grid(setup).channels != gain_channels(setup); }
@@ -120,8 +117,7 @@ class FilterBank : public Stage {
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
     if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0)
-      flagger_.emplace(zoom_.count, sigmas, line_blocks(setup), line_stride(setup),
-                       value_or(setup, "short_windows", false));
+      flagger_.emplace(channels_with_lines(setup), sigmas, value_or(setup, "short_windows", false));
     Calibration own(0, gain_channels(setup));
     for (const Correction& correction : initial_corrections(setup))
       (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
@@ -278,6 +274,22 @@ class FilterBank : public Stage {
     return polyphase_.first_channel() + static_cast<double>(zoom_.first) / static_cast<double>(channels_);
   }
 
+  // A line leaks into the channel on either side of it.
+  std::vector<bool> channels_with_lines(const Setup& setup) const {
+    require(value_or<std::int64_t>(setup, "line_blocks", 0) == 0,
+            "this graph counts on the flagger to find its lines; write it again, and name them with --keep-line");
+    const auto ranges = value_or(setup, "keep_lines", std::vector<double>{});
+    const double width_hz = observation_.bandwidth_hz / static_cast<double>(channels_);
+    std::vector<bool> has_line(zoom_.count);
+    for (std::size_t channel = 0; channel < zoom_.count; ++channel) {
+      const double hz = observation_.frequency_hz + first_channel() * observation_.bandwidth_hz +
+                        static_cast<double>(channel) * width_hz;
+      for (std::size_t at = 0; at + 1 < ranges.size(); at += 2)
+        has_line[channel] = has_line[channel] || (ranges[at] - width_hz <= hz && hz <= ranges[at + 1] + width_hz);
+    }
+    return has_line;
+  }
+
   // For the cell that ends with round `first`, and the next few. Each channel's gain waits for the last one's, so
   // several cells' take hardly longer than one's.
   void aim(Round first, const Orders& orders, const Correction& correction) {
@@ -375,6 +387,8 @@ void check(const Setup& setup) {
   [[maybe_unused]] const Scatter scatter(setup, zoom_of(setup).count);
   const double sigmas = value_or(setup, "kurtosis", 0.0);
   require(sigmas == 0 || (sigmas >= 2 && sigmas <= 10), "give kurtosis as 0, or from 2 to 10 sigmas");
+  require(value_or(setup, "keep_lines", std::vector<double>{}).size() % 2 == 0,
+          "give keep_lines a lowest and a highest frequency for each");
   initial_corrections(setup);
   orders_of(setup);
 }
@@ -382,12 +396,8 @@ void check(const Setup& setup) {
 Cost cost(const Setup& setup) {
   const bool flags = value_or(setup, "kurtosis", 0.0) > 0;
   const std::size_t channel_bytes =
-      (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) +
-      (flags ? 16 * KurtosisFlagger::kWindowCells + LineFinder::channel_bytes(line_blocks(setup)) +
-                   SlowLineFinder::channel_bytes(line_stride(setup))
-             : 0);
-  return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? line_blocks(setup) > 0 ? 1.4 : 0.4 : 0)) *
-                      static_cast<double>(setup.input_bytes[0]),
+      (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) + (flags ? 16 * KurtosisFlagger::kWindowCells : 0);
+  return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? 0.4 : 0)) * static_cast<double>(setup.input_bytes[0]),
           .state_bytes = ring_samples(setup) * sizeof(Sample) + zoom_of(setup).count * channel_bytes};
 }
 
@@ -411,9 +421,9 @@ StageType filter_bank_type() {
       // Takes carriers and bursts out of the sums, for about 1 us a round. Off, since it also takes out a little noise,
       // and a bright pulse. Turn it on at a site with interference. See journal/observatory/spectral-kurtosis.md.
       {"kurtosis", Kind::real, 0.0},
-      {"line_blocks", Kind::integer, 0, 0, LineFinder::kMostBlocks},
-      // Keeps lines of 200 Hz to 1 kHz. It is off so that a graph file keeps its bits, and `correlator` always turns it
-      // on. See journal/bugs/1392-line-under-a-kilohertz-is-flagged.md.
+      {"keep_lines", Kind::reals, std::vector<double>{}},
+      // Stored graphs have these two. Such a graph can be read, but only the stages that were stored with it run it.
+      {"line_blocks", Kind::integer, 0, 0, 64},
       {"line_stride", Kind::integer, 0, 0, 1 << 20},
       // These two gain a carrier's first cells, and up to 3% of the flux. They are off so that a graph file keeps its
       // bits, and `correlator` always turns them on. See journal/bugs/1386-small-errors-of-the-science.md.

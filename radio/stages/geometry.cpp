@@ -147,6 +147,10 @@ Vector unit_vector(Direction direction) {
   return {dec.re * ra.re, dec.re * ra.im, dec.im};
 }
 
+bool is_within(Direction one, Direction other, double degrees) {
+  return degrees >= 180 || dot(unit_vector(one), unit_vector(other)) >= phasor_of_degrees(degrees).re;
+}
+
 Vector position_of(const Setup& setup) {
   const auto& position = setup.get<Reals>("position");
   require(position.size() == 3 && all_within(position, 2e7),

@@ -65,6 +65,7 @@ class Earth {
 };
 
 Vector unit_vector(Direction direction);
+bool is_within(Direction one, Direction other, double degrees);
 
 // How fast dot(place, apparent) / kLightSpeed grows as the Earth turns, in seconds a second.
 constexpr double advance_rate(const Vector& place, const Vector& apparent) {

@@ -7,7 +7,6 @@ namespace tidelock::radio {
 namespace {
 
 constexpr std::size_t kLeastSpectra = 64;
-constexpr double kMostOfALine = 4;  // Its kurtosis, in a window in which it happens to flare.
 
 double deviation_of(double m) { return 2 * m / std::sqrt((m - 1) * (m + 2) * (m + 3)); }
 
@@ -30,13 +29,12 @@ double kurtosis_below(double spectra, double sigmas) {
 
 }  // namespace
 
-KurtosisFlagger::KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, std::size_t line_stride,
-                                 bool short_windows)
-    : short_windows_(short_windows),
+KurtosisFlagger::KurtosisFlagger(std::vector<bool> kept, double sigmas, bool short_windows)
+    : kept_(std::move(kept)),
+      short_windows_(short_windows),
       limits_(kWindowCells * kSpectraPerRound + 1, {0, 1}),
-      window_(kWindowCells * channels),
-      totals_(channels) {
-  if (line_blocks > 0) lines_.emplace(channels, line_blocks, line_stride);
+      window_(kWindowCells * kept_.size()),
+      totals_(kept_.size()) {
   for (std::size_t count = kLeastSpectra; count < limits_.size(); ++count) {
     const auto m = static_cast<double>(count);
     const auto ratio = [&](double kurtosis) { return (kurtosis * (m - 1) / (m + 1) + 1) / m; };
@@ -72,9 +70,9 @@ bool KurtosisFlagger::ends_with_a_carrier(std::uint64_t cell, std::size_t channe
 }
 
 void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
-  if (lines_) lines_->add(cell, channels);
   Moments* oldest = &window_[cell % kWindowCells * totals_.size()];
   for (std::size_t channel = 0; channel < totals_.size(); ++channel, ++oldest) {
+    if (kept_[channel]) continue;
     const Moments newest = moments_of(channels[channel]);
     Moments& total = totals_[channel];
     total = {total.count + newest.count - oldest->count, total.sum + newest.sum - oldest->sum,
@@ -85,7 +83,6 @@ void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
     const double scale = static_cast<double>(total.sum) * total.sum;
     const bool is_like_noise = squares >= limits.least * scale && squares <= limits.most * scale;
     if (is_like_noise && !(short_windows_ && ends_with_a_carrier(cell, channel))) continue;
-    if (lines_ && lines_->has_line(channel) && squares * total.count <= (1 + kMostOfALine) * scale) continue;
     // What was saturated is still counted as that, or a gain that is far too high would pass for a carrier.
     for (Sample& value : channels[channel]) value = value == kSaturated ? kSaturated : kFlagged;
   }

@@ -1,10 +1,11 @@
 // Flags interference by its spectral kurtosis, the estimator of Nita and Gary. That is 1 for noise of any power, less
-// for a steady carrier, and more for bursts.
+// for a steady carrier, and more for bursts. A narrow spectral line is the same signal as a carrier for as long as
+// this looks, so only the user can say which channels to keep.
 #pragma once
 
 #include <tidelock/stage.hpp>
 
-#include "radio/stages/line_finder.hpp"
+#include "radio/stages/frames.hpp"
 
 namespace tidelock::radio {
 
@@ -13,22 +14,13 @@ class KurtosisFlagger {
  public:
   static constexpr std::size_t kWindowCells = 16;
 
-  // Noise is flagged about as often as a normal variable is `sigmas` from its mean. With `line_blocks` for a
-  // LineFinder, a channel that has a line is flagged only for a strong burst. A window that a carrier half fills looks
-  // like noise, so with `short_windows` it also looks for one in the last quarter and the last half.
-  KurtosisFlagger(std::size_t channels, double sigmas, std::size_t line_blocks, std::size_t line_stride,
-                  bool short_windows);
-  static std::size_t cells_remembered(std::size_t line_blocks, std::size_t line_stride) {
-    const std::size_t slow =
-        line_stride == 0 ? 0 : LineFinder::kBlockCells + SlowLineFinder::cells_remembered(line_stride);
-    return kWindowCells + std::max(line_blocks * LineFinder::kBlockCells, slow);
-  }
+  // Noise is flagged about as often as a normal variable is `sigmas` from its mean. `kept` says of each channel whether
+  // it is never flagged. A window that a carrier half fills looks like noise, so with `short_windows` it also looks for
+  // one in the last quarter and the last half.
+  KurtosisFlagger(std::vector<bool> kept, double sigmas, bool short_windows);
 
   void flag(std::uint64_t cell, std::span<Cell> channels);  // Call it for every cell, in order.
-  void state(State& state) {
-    state(window_, totals_);
-    if (lines_) lines_->state(state);
-  }
+  void state(State& state) { state(window_, totals_); }
 
  private:
   // Of the power, in whole numbers, so that what leaves the window leaves no trace.
@@ -46,11 +38,11 @@ class KurtosisFlagger {
   static Moments moments_of(const Cell& cell);
   bool ends_with_a_carrier(std::uint64_t cell, std::size_t channel) const;
 
+  std::vector<bool> kept_;
   bool short_windows_;
   std::vector<Limits> limits_;   // By count: of squares / sum^2.
   std::vector<Moments> window_;  // [kWindowCells][channels]
   std::vector<Moments> totals_;
-  std::optional<LineFinder> lines_;
 };
 
 }  // namespace tidelock::radio

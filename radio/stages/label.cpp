@@ -7,7 +7,7 @@
 //           rounds that it takes to fill a new filter bank's ring; `begins`, the antennas' round before which all is
 //           labelled idle; and, only for those who read the graph, `polarisations`, `mount`, `telescope`, `dish` or
 //           each antenna's `dishes`, in metres, `feed_angles`, in degrees, the round at which the delay model
-//           `expires`, and the attendant's `lead` and `flag_silent`, in seconds
+//           `expires` and `irreplaceable`, and the attendant's `lead` and `flag_silent`, in seconds
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -132,6 +132,7 @@ StageType label_type() {
                                           {"dishes", Kind::reals, std::vector<double>{}},
                                           {"feed_angles", Kind::reals, std::vector<double>{0, 90}},
                                           {"expires", Kind::integer, 0, 0, INT64_MAX},
+                                          {"irreplaceable", Kind::boolean, false},
                                           {"lead", Kind::real, 0.5},
                                           {"flag_silent", Kind::real, 0.0}}),
           .check = check,

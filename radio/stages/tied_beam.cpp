@@ -6,7 +6,8 @@
 //   params  those of an Observation and a Schedule; `directions`, a right ascension and a declination for each beam;
 //           `positions`, three numbers for each antenna; `polarisations`; `average`; `channels`, `first_channel` and
 //           `band_channels`, which is how many the whole band has; `real`; `held_back`, the samples by which the filter
-//           banks delay; `time_slice`, which of them it has; `cell_rounds`; `lag`; `control`; `orders`: see orders.hpp
+//           banks delay; `time_slice`, which of them it has; `cell_rounds`; `lag`; `control`; `orders`: see orders.hpp;
+//           `reach`, the degrees from the centre of the scan beyond which a beam is flagged
 //
 // The filter banks have pointed the antennas at the centre of the scan, and phases alone move a beam from there. The
 // power is the mean of both polarisations, and the receivers' nominal noise is 1 however many inputs are flagged. It is
@@ -50,6 +51,7 @@ class Beams : public Stage {
         first_hz_(observation_.frequency_hz - (setup.get<bool>("real") ? 0 : observation_.bandwidth_hz / 2) +
                   static_cast<double>(setup.get("first_channel")) * channel_hz_),
         held_back_s_(static_cast<double>(setup.get("held_back")) / observation_.bandwidth_hz),
+        reach_deg_(value_or(setup, "reach", 180.0)),
         schedule_(setup) {
     const auto& places = setup.get<Reals>("positions");
     for (std::size_t i = 0; i < places.size(); i += 3) {
@@ -58,7 +60,8 @@ class Beams : public Stage {
       furthest_m_ = std::max(furthest_m_, std::sqrt(dot(place, place)));
     }
     const auto& angles = setup.get<Reals>("directions");
-    for (std::size_t i = 0; i < angles.size(); i += 2) directions_.push_back(unit_vector({angles[i], angles[i + 1]}));
+    for (std::size_t i = 0; i < angles.size(); i += 2) directions_.push_back({angles[i], angles[i + 1]});
+    for (const Direction& direction : directions_) vectors_.push_back(unit_vector(direction));
     catch_up(schedule_, orders_of(setup));
   }
 
@@ -76,8 +79,10 @@ class Beams : public Stage {
     const std::size_t first = round % cell_rounds_ * width_;
     for (std::size_t i = 0; i < width_ && first + i < channels_; ++i) {
       const Sample* cells = &step.inputs[0].as<Sample>()[i * positions_.size() * polarisations_ * spectra_];
-      for (std::size_t beam = 0; beam < directions_.size(); ++beam)
-        detect(add_up(cells, beam, first + i), &step.ports[beam].as<float>()[i * spectra_ / average_]);
+      for (std::size_t beam = 0; beam < directions_.size(); ++beam) {
+        if (is_in_reach_[beam])
+          detect(add_up(cells, beam, first + i), &step.ports[beam].as<float>()[i * spectra_ / average_]);
+      }
     }
   }
 
@@ -90,6 +95,8 @@ class Beams : public Stage {
   void steer(Direction centre, std::uint64_t cell) {
     if (centre_ == centre && cell - first_held_ < hold_) return;
     centre_ = centre;
+    is_in_reach_.clear();
+    for (const Direction& direction : directions_) is_in_reach_.push_back(is_within(centre, direction, reach_deg_));
     const Vector field = unit_vector(centre);
     const double turns = turns_a_second(field);
     hold_ = static_cast<std::uint64_t>(std::max(1.0, kStillTurns / std::max(turns, kStillTurns) / cell_seconds()));
@@ -108,7 +115,7 @@ class Beams : public Stage {
   void add_weights(const Vector& field, double seconds) {
     const Earth earth(observation_, site_, seconds);
     const Vector from = earth.apparent(field);
-    for (const Vector& direction : directions_) {
+    for (const Vector& direction : vectors_) {
       const Vector to = earth.apparent(direction);
       turns_.clear();
       for (const Vector& place : positions_) {
@@ -124,8 +131,9 @@ class Beams : public Stage {
   // At most, for any antenna in any beam.
   double turns_a_second(const Vector& field) const {
     double chord = 0;
-    for (const Vector& direction : directions_)
-      chord = std::max(chord, std::sqrt(std::abs(2 - 2 * dot(direction, field))));
+    for (std::size_t beam = 0; beam < vectors_.size(); ++beam) {
+      if (is_in_reach_[beam]) chord = std::max(chord, std::sqrt(std::abs(2 - 2 * dot(vectors_[beam], field))));
+    }
     const double top_hz = observation_.frequency_hz + observation_.bandwidth_hz;
     return furthest_m_ * chord * kEarthRadiansASecond / kLightSpeed * top_hz;
   }
@@ -177,11 +185,14 @@ class Beams : public Stage {
   const double channel_hz_;
   const double first_hz_;
   const double held_back_s_;
+  const double reach_deg_;
   std::vector<Vector> positions_;
   double furthest_m_ = 0;
-  std::vector<Vector> directions_;
+  std::vector<Direction> directions_;
+  std::vector<Vector> vectors_;  // Of those.
 
   std::optional<Direction> centre_;
+  std::vector<bool> is_in_reach_;
   std::uint64_t first_held_ = 0;
   std::uint64_t hold_ = 0;
   std::size_t part_spectra_ = 0;
@@ -230,6 +241,7 @@ Cost cost(const Setup& setup) {
 StageType tied_beam_type() {
   const std::vector<Parameter> own = {{"directions", Kind::reals},
                                       {"positions", Kind::reals},
+                                      {"reach", Kind::real, 180.0},
                                       {"polarisations", Kind::integer, 1, 1, 2},
                                       {"average", Kind::integer, 1, 1, kSpectraPerRound},
                                       channels_parameter(),

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/error.hpp"
+
 namespace tidelock {
 
 std::optional<Expiry> expiry_of(const Graph& graph, Round rounds) {
@@ -31,6 +33,19 @@ std::optional<Expiry> expiry_of(const Graph& graph, Round rounds) {
                 fmt::format("the delay model ends at {}, and the run's output is flagged from then on; go on with a "
                             "graph that has a later --start, or more --days",
                             when)};
+}
+
+void check_expiry(const Graph& graph, Round rounds, bool trims) {
+  const std::optional<Expiry> expiry = expiry_of(graph, rounds);
+  const bool is_irreplaceable = std::ranges::any_of(graph.nodes, [](const NodeSpec& node) {
+    const auto param = node.params.find("irreplaceable");
+    return !node.from_plugin && param != node.params.end() && param->second == decltype(param->second)(true);
+  });
+  if (!expiry || (rounds == kForever && !(trims && is_irreplaceable))) return;
+  throw BadInput(
+      fmt::format("the run would outlast its delay model{}; give --rounds {} or fewer, or write the graph "
+                  "with more --days",
+                  rounds == kForever ? ", and then trim input of which it has made nothing" : "", expiry->round));
 }
 
 }  // namespace tidelock

@@ -1,5 +1,5 @@
 // A built-in stage may work from a table that ends, as the correlator's delay model does. Its parameter `expires` is
-// then the first round that the table does not cover.
+// then the first round that the table does not cover, and `irreplaceable` says that the input is a real sky.
 #pragma once
 
 #include <optional>
@@ -16,5 +16,7 @@ struct Expiry {
 
 // Nothing unless a run of so many rounds would outlast it.
 std::optional<Expiry> expiry_of(const Graph& graph, Round rounds);
+// Throws BadInput if a run is to end beyond it, or has no end and would trim the real input that it cannot work on.
+void check_expiry(const Graph& graph, Round rounds, bool trims);
 
 }  // namespace tidelock

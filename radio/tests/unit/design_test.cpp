@@ -201,7 +201,8 @@ TEST(Design, EveryStageSurvivesBeingSavedAndRestoredAndAnyGroupingOfRounds) {
 }
 
 TEST(Layout, AFaultyLineIsNamed) {
-  EXPECT_EQ(parse_layout("# east north up\n\nhill 1 2.5 -3  # far\n", "f").antennas[0].position, (Vector{1, 2.5, -3}));
+  EXPECT_EQ(parse_layout("# name east_m north_m up_m\n\nhill 1 2.5 -3  # far\n", "f").antennas[0].position,
+            (Vector{1, 2.5, -3}));
   EXPECT_THAT([] { parse_layout("a 1 2 3\nb 1 2\n", "f"); },
               testing::ThrowsMessage<BadInput>(testing::StartsWith("f:2:")));
 }

@@ -16,8 +16,8 @@ using testing::ThrowsMessage;
 TEST(LayoutFile, IsTheSameHoweverItWasSaved) {
   for (const char* text : {
            "a 0 0 0\nb 100.5 -20 1\n",
-           "\uFEFF# east north up\r\na 0 0 0\r\nb 100.5 -20 1",
-           "# x y z\ra\t0\t0\t0\rb\t100.5\t\u221220\u00A01\r",
+           "\uFEFF# name east north up\r\na 0 0 0\r\nb 100.5 -20 1",
+           "# name e n u\ra\t0\t0\t0\rb\t100.5\t\u221220\u00A0\t1\r",
            "a, 0, 0, 0,,\n,,,,,\nb, 100.5, -20, +1,,\n",
            "\"Name\";\"East (m)\";\"North (m)\";\"Up (m)\"\n\"a\";0;0;0\n\"b\";\"100.5\";-20;1\n",
            "Name Number BeamID E N U\n\na 0 0 0 0 0\nb 1 0 100.5 -20 1\n",
@@ -64,13 +64,12 @@ TEST(LayoutFile, WhatCouldBeMisreadIsRefusedByName) {
            {"a 542500 6602400 1035\nb 543500 6604400 1040\n", "--layout-frame"},
            {"a -71 475 68\nb -300 202 -207\n", "the ground would rise"},
            {"name x y z\na 0 0 0\nb 100 0 0\n", "--layout-frame"},
+           {"# name x y z\na 0 0 0\nb 100 0 0\n", "--layout-frame"},
            {"name,number,x,y,z\na,0,0,0,0\nb,1,1,100,-20\n", "--site"},
            {"# coordsys=LOC\n0 0 0 12 a\n", "--site"},
            {"# coordsys=UTM\n627801 7453100 5029 12 a\n", "coordsys=UTM"},
            {"name,east (km),north (km),up (km)\na,1,2,0\n", "in metres"},
            {"name id e n u\na 1 2 0\n", "f:2: this line has 4 values"},
-           {"a;100,5;20;1\n", "no comma"},
-           {"a\t100,5\t20\t1\n", "no comma"},
            {"a nan 0 0\n", "no distance"},
            {"a 0 0 0\na 50 0 0\n", "f:2: a is listed twice"},
            {"a 0 0 0\nb 50 0 0\nTotal 50 0 0\n", "f:3: 'Total' looks like a spreadsheet's summary"},
@@ -90,8 +89,6 @@ TEST(LayoutFile, AHeaderBehindAHashNamesTheColumns) {
            "# name north east up\na 0 0 0\nb -20 100.5 1\n",
            "# Surveyed in May\n## name N (m) E (m) U (m)\n# ----\na 0 0 0\nb -20 100.5 1\n",
            "#up,east,north,name\n0,0,0,a\n1,100.5,-20,b\n",
-           "# name x y z\na 0 0 0\nb 100.5 -20 1\n",
-           "# They stand north and east of the hut, up the hill\na 0 0 0\nb 100.5 -20 1\n",
        }) {
     const Layout layout = parse_layout(text, "f").antennas;
     EXPECT_EQ(layout.at(1).name, "b") << text;

@@ -55,42 +55,13 @@ TEST(Spellings, OfAScheduleAgree) {
            "\uFEFF2027-01-01 00:00:00 x 12 30 00 -63 30 00 Calibrator\r\n2027-01-01 00:00:59.5 idle\r\n",
            "Source,Dec (deg),RA (deg),Start (UTC),Intent\nx,-63.5,187.5,2027-01-01 00:00,calibrator\nidle,,,+60,\n",
            "time field ra dec intent\n+0 x 12h30m -63d30m calibrator\n+60 idle\n",
-           "Tonight\ntime,field,ra,dec,intent,notes\n+0,x,187.5,-63.5,calibrator,low; windy\n+60,idle\n",
+           "Tonight\ntime_s,field,ra_j2000_deg,dec_deg,intent,notes\n+0,x,187.5,-63.5,calibrator,low; "
+           "windy\n+60,idle\n",
            "+0,x,12:30:00,-63°30'00\",calibrator\n+60,idle,,,\n",
        })
     EXPECT_EQ(schedule(text), plain) << text;
   EXPECT_THAT([] { schedule("time field ra dec epoch\n+0 x 10 -60 B1950\n"); },
               testing::ThrowsMessage<BadInput>(testing::HasSubstr("a column 'epoch'")));
-}
-
-TEST(Spellings, TabsKeepCellsApartUnlessTheyLineThemUp) {
-  for (const char* text :
-       {"time\tfield\tnotes\tra\tdec\n+0\tx\t\t12 30 00\t-63.5\n",
-        "\tStart time\tField name\tra\tdec\tnotes\n0\t+0\tx\t187.5\t-63.5\tlow, and windy\n",
-        "time\tfield\tra\tdec\n+0\t\tx\t\t187.5\t-63.5\n", "time\tfield\tra\tdec\n+0 x 187.5 -63.5\t\n",
-        "time\t\tfield\tra\tdec\n+0\tx 187.5\t-63.5\n", "+0\t\tx\t187.5 -63.5\n"})
-    EXPECT_EQ(schedule(text), schedule("+0 x 187.5 -63.5\n")) << text;
-  for (const char* text :
-       {"time\tfield\tra\tdec\tnotes\n+0\t3C 286\t13:31:08\t+30:30:33\n", "+0\t3C 286\t\t30\n+60\tx\t1\t2\n",
-        "time field ra dec notes\n+0 3C 286 13:31:08 +30:30:33\n"})
-    EXPECT_THROW(schedule(text), BadInput) << text;
-  EXPECT_THROW(parse_gains("# antenna\tchannel\tgain\tphase\na\t5\t\t30\n", "f", {"a"}, 8), BadInput);
-}
-
-TEST(Spellings, ARowThatMakesSenseInTwoWaysIsRefused) {
-  for (const char* text : {"a\t5\t\t30\na\t6\t1\t30\n", "antenna channel gain phase\na\t5\t\t30\n",
-                           "# Columns: antenna channel gain phase\na\t\t2\t30\n", "a\t5\t1\t30\n\t5\t1\t30\n"}) {
-    EXPECT_THAT(
-        [&] {
-          parse_gains(text, "f", {"a", "5"}, 8);
-        },
-        testing::ThrowsMessage<BadInput>(testing::HasSubstr("empty cell")))
-        << text;
-  }
-  for (const char* text : {"a\t5\t\t30\na\t0-7\t1\n", "a\t\t5\t30\na\t\t6\t1\t30\n", "\ta\t5\t30\n",
-                           "antenna\tchannel\tgain\tphase\na 5\t30\t0\n", "antenna channel\tgain\tphase\na\t5\t30\t0\n",
-                           "antenna\tchannel\tgain\t\tphase\na\t5\t\t30\t0\n"})
-    EXPECT_EQ(parse_gains(text, "f", {"a", "5"}, 8)[0].gain, 30) << text;
 }
 
 TEST(Spellings, ASpreadsheetsHashStartsNoComment) {
@@ -102,7 +73,7 @@ TEST(Spellings, ASpreadsheetsHashStartsNoComment) {
   for (const char* text : {"antenna,channel,gain,notes,phase\na,5,1,cable #3,30\n", "a 5 1 30 #N/A\n",
                            "\"# Monday, after the storm\",,,\na,5,1,30\n",
                            "antenna,channel,gain,phase,notes\na,5,1,30 # new, and loose\n"})
-    EXPECT_EQ(parse_gains(text, "f", {"a"}, 8)[0].phase_deg, 30) << text;
+    EXPECT_EQ(parse_gains(text, "f", {"a"}, 8, Notes::ignored)[0].phase_deg, 30) << text;
 }
 
 TEST(Spellings, OfGainsFollowTheirHeader) {

@@ -65,7 +65,7 @@ struct RunFlags {
         ->check(CLI::Range(Round{1}, kLongestStride));
   }
 
-  // Warns of a run that would outlast its graph, once `amend` has had its say. Throws BadInput.
+  // Throws BadInput, also for a run that would outlast its graph once `amend` has had its say.
   RunOptions resolve(const Graph& graph, const std::function<void(RunOptions&)>& amend = nullptr) const {
     RunOptions resolved = options;
     resolved.sources = graph.sources;
@@ -76,6 +76,7 @@ struct RunFlags {
     }
     if (amend) amend(resolved);
     if (!resolved.synthetic) check_standbys(graph, resolved.sources);
+    check_expiry(graph, resolved.rounds, resolved.retain != RunOptions{}.retain);
     if (const auto expiry = expiry_of(graph, resolved.rounds)) fmt::print(stderr, "{}\n", expiry->warning);
     return resolved;
   }

@@ -13,7 +13,8 @@ sys.path.insert(0, str(BUILD / "python"))
 from tidelock import BadInput, LocalCluster  # noqa: E402
 
 START = datetime.datetime(2027, 1, 1)
-BAND = ["--bandwidth", 64000, "--integration", 128]
+BAND = ["--site=-26.7,116.7", "--dut1=0",
+        "--bandwidth", 64000, "--integration", 128]
 FRAME = 256
 
 
@@ -30,7 +31,8 @@ class Recording(Scratch):
     def write(self, name, antennas, *options, channels=8):
         layout, graph = self.folder / f"{name}.txt", self.folder / f"{name}.toml"
         layout.write_text("".join(f"ant{i} {7 * i} {3 * i * i} 0\n" for i in antennas))
-        graph.write_bytes(tidelock("correlator", "--layout", layout, "--channels", channels, *BAND, *options))
+        start = [] if "--start" in options else ["--start=2027-01-01T00:00"]
+        graph.write_bytes(tidelock("correlator", "--layout", layout, "--channels", channels, *BAND, *start, *options))
         return graph
 
     def test_one_correlator_succeeds_another_and_the_recording_flags_a_dead_antenna(self):

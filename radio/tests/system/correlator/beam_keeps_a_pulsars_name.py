@@ -9,7 +9,7 @@ NAME = "B0329+54"
 
 with Lab() as c:
     done = tl("correlator", "--inputs", 2, "--channels", 16, "--integration", 64, "--simulate",
-              "--beam", NAME + ":03:32:59.4,+54:34:43")
+              "--centre=53,54", "--beam", NAME + ":03:32:59.4,+54:34:43")
     if done.returncode != 0:
         sys.exit(1)
     c.graph.write_bytes(done.stdout)

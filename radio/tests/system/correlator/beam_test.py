@@ -6,7 +6,7 @@ import unittest
 
 import numpy as np
 
-from radio_support.scratch import Scratch, attempt, tidelock
+from radio_support.scratch import Scratch, attempt, frames_of, tidelock
 
 FORMATS = dict.fromkeys("telescope_id machine_id data_type barycentric nchans nifs nbits".split(), "<i")
 FORMATS |= dict.fromkeys("src_raj src_dej tstart tsamp fch1 foff".split(), "<d")
@@ -85,13 +85,31 @@ class Beams(Scratch):
             files.append(tidelock("beam", *self.cluster, "b", "--to", 400))
         self.assertEqual(*files)
 
-    def test_bad_beams_are_refused_and_a_far_one_is_warned_of(self):
+    def test_bad_beams_are_refused_and_so_is_a_far_one(self):
         for beams, code, words in ((["170,-50"], 2, "NAME:RA,DEC"), (["11:22:00,-50"], 2, "NAME:RA,DEC"),
                                    (["a b:170,-50"], 2, "letters"), (["a:170,-50"] * 2, 2, "is taken"),
-                                   (["a:170,-95"], 2, "-95"), (["a:170,10"], 0, "could lose")):
+                                   (["a:170,-95"], 2, "-95"), (["a:170,10"], 2, "could lose")):
             done = attempt("correlator", "--inputs", 4, "--centre=170,-50", *(f"--beam={beam}" for beam in beams))
             self.assertEqual(done.returncode, code, beams)
             self.assertIn(words, done.stderr)
+
+    def test_a_beam_is_flagged_while_a_planned_or_an_ordered_scan_is_too_far(self):
+        (self.folder / "night").write_text("+0 near 170 -50\n+0.2 far 170 10\n+0.4 near 170 -50\n")
+        options = ("--inputs", 4, "--radius", 30e3, "--bandwidth", 256000, "--channels", 16, "--integration", 200,
+                   "--schedule", self.folder / "night", "--control", "--beam", "b:170,-50", "--beam", "c:170,10")
+        self.assertRegex(attempt("correlator", *options).stderr, "'far' is over .* flagged meanwhile: b\n")
+        self.design(*options)
+        cluster = self.start("--rate", "max")
+        where = "--dir", cluster.dir
+        said = attempt("operate", *where, input=b"scan +0.6 other 100 -20\n")
+        self.assertRegex(f"{said.stdout}{said.stderr}", "flagged meanwhile: b, c")
+        for antenna in range(4):
+            tidelock("feed", *where, f"ant{antenna}", input=frames_of(self.noise(900 * 256)))
+        for name, is_there in ("b", [True, False, True, False]), ("c", [False, True, False, False]):
+            file = tidelock("beam", *where, name, "--follow", "--to", 800)
+            powers = np.frombuffer(file[file.index(b"HEADER_END") + 10:], np.float32).reshape(4, 200, 16)[:, 20:180]
+            self.assertEqual([bool(each.all()) for each in powers], is_there)
+            self.assertEqual([bool(each.any()) for each in powers], is_there)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ noise = lambda: complex(chance.gauss(0, 1.9), chance.gauss(0, 1.9))  # Two of th
 source = [noise() for _ in range(TOTAL)]
 with Lab() as c:
     (c.root / "layout").write_text("a 0 0 0\nb 0 0 0\n")
-    first_slice = design(c.graph, "--layout", c.root / "layout", "--bandwidth", RATE, "--channels", CHANNELS, "--integration", LENGTH, "--spare-delay", 0)
+    first_slice = design(c.graph, "--layout", c.root / "layout", "--dut1=0", "--bandwidth", RATE, "--channels", CHANNELS, "--integration", LENGTH, "--spare-delay", 0)
     rounds = first_slice + 4 * LENGTH; c.run("--rate", "max")
     for name in "ab":
         tone = lambda n: 14 * cmath.exp(2j * cmath.pi * .0157 * n) if name == "b" and n >= 2 * LENGTH * 16 * CHANNELS else 0

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The flagger keeps lines of a few hundred hertz, but not a few carriers as close together, nor one that is keyed at
+"""The flagger keeps the lines that it is told of, but not a few carriers as close together, nor one that is keyed at
 random or swept. A late start decides as the night did."""
 # Bug: 1392
 import sys
@@ -30,7 +30,7 @@ try:
                  11: 8 * np.exp(20j * np.sin(60 * seconds)), 13: line(80), 15: line(100)}
     sky = sum(each * np.exp(2j * np.pi * (channel - 8) * WIDTH * seconds) for channel, each in envelopes.items())
     lab.design("--inputs", 2, "--channels", CHANNELS, "--bandwidth", CHANNELS * WIDTH, "--integration", ROUNDS,
-               "--flag-kurtosis", 4)
+               "--flag-kurtosis", 4, "--keep-line", "147.76e6,148.4e6")
     array, where = Array(lab.graph), ("--dir", lab.folder / "cluster")
     whole = lab.correlate([frames_of(lab.noise(len(sky)) + sky)] * 2, array.rounds_for(2))
     tidelock("recorrelate", *where, "--name", "late", "--from", ROUNDS)

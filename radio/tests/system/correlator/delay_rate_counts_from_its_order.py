@@ -12,7 +12,8 @@ from support.lab import *
 FREQUENCY, BANDWIDTH, CHANNELS, LENGTH, RATE = 22.235e9, 4.096e6, 4096, 8, 1e-9
 with Lab() as c:
     (c.root / "layout").write_text("a 0 0 0\nb 0 0 0\n")
-    done = tl("correlator", "--layout", c.root / "layout", "--frequency", FREQUENCY, "--bandwidth", BANDWIDTH, "--channels", CHANNELS,
+    done = tl("correlator", "--layout", c.root / "layout", "--site=-26.7,116.7", "--start=2027-01-01T00:00", "--dut1=0",
+              "--frequency", FREQUENCY, "--bandwidth", BANDWIDTH, "--channels", CHANNELS,
               "--integration", LENGTH, "--control", "--lead", .001, "--delay", 2)
     c.graph.write_bytes(ok(done, "correlator")); first_slice = int(re.search(rb"take (\d+) \+", done.stderr)[1]); rounds = first_slice + 2 * LENGTH
     c.run("--rate", "max"); said = ok(c("operate", input=f"correct b from=0 delay=0 rate={RATE}\n".encode()), "operate")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A guest that is given a span in UTC has all of it in its beam, also if it begins 0.05 s after round 0, and its
-integrations last 2 s, or in `short` less than the flagger takes to settle. It has no earlier integration, and its
+integrations last 2 s, or in `short` less than the filters take to settle. It has no earlier integration, and its
 archive must audit. A run that is like it has them all. With --control it begins at 0.5 s."""
 # Bug: 2066
 # Cases: short
@@ -23,7 +23,7 @@ with Lab() as c:
         return [n for n, (field, _) in integrations(output, first, LENGTH, 16, 2).items() if field]
 
     first = design(c.graph, "--inputs", 2, "--radius", 0.001, "--bandwidth", 256000, "--channels", 16,
-                   "--integration", LENGTH, "--flag-kurtosis", 4, "--beam", "b:200,-40")
+                   "--integration", LENGTH, "--flag-kurtosis", 4, "--spare-delay", 19456, "--beam", "b:200,-40")
     c.run("--name", "sky", "--rate", "max")
     for antenna in "ant0", "ant1":
         ok(c("feed", antenna, input=samples), "feed")

@@ -1,4 +1,5 @@
-"""A run that would outlast its delay model says so when it is submitted, and again before the model ends."""
+"""A run that would outlast its delay model is refused. One with no end that loses nothing by it says so when it is
+submitted, and again before the model ends."""
 # Cores: 1
 import re
 import unittest
@@ -39,8 +40,18 @@ class Expiry(Scratch):
             return done.stderr
         day = 500 * 86400
         self.assertIn(f"{WARNING} {day} (2027-01-02T00:00:00 UTC)", said("endless"))
-        self.assertIn("--days", said("long", "--rounds", 2 * day))
         self.assertNotIn(WARNING, said("short", "--rounds", day))
+
+        def refused(*options):
+            done = attempt("submit", whole, "--dir", run.dir, "--name", "long", *options)
+            self.assertEqual(done.returncode, 2)
+            self.assertIn(f"--rounds {day} or fewer, or write the graph with more --days", done.stderr)
+        refused("--rounds", day + 1)
+        (self.folder / "layout").write_text("a 0 0 0\nb 10 0 0\n")
+        whole.write_bytes(tidelock("correlator", "--layout", self.folder / "layout", "--site=-30,21", "--dut1=0",
+                                   "--days=1", "--start=2027-01-01T00:00", "--channels=8", "--bandwidth=64e3"))
+        refused("--retain", 1000)
+        said("real", "--retain", 1000, "--rounds", day)
 
 
 if __name__ == "__main__":

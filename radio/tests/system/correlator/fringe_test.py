@@ -15,7 +15,8 @@ class Fringes(Scratch):
     def options(self, metres, integration=INTEGRATION):
         (self.folder / "layout").write_text(f"a 0 0 0\nb {metres} 0 0\n")
         return ("--layout", self.folder / "layout", "--site=-30.7,21.4", "--start", "2020-06-01T20:00:00", "--frequency", FREQUENCY,
-                "--bandwidth", BANDWIDTH, "--channels", CHANNELS, "--integration", integration, "--centre={},{}".format(*CENTRE))
+                "--bandwidth", BANDWIDTH, "--channels", CHANNELS, "--integration", integration, "--centre={},{}".format(*CENTRE),
+                "--dut1=0")
 
     def advances(self, array, count):
         """For each sample of the far antenna."""
@@ -25,7 +26,8 @@ class Fringes(Scratch):
 
     def kept(self, output):
         """The source's share of its flux, in each eighth of the band but the outer two."""
-        data = taql(f"select DATA from {self.export(output)}").getcol("DATA")[3:6, :, 0].reshape(3, 8, -1).mean(axis=2)[:, 1:-1]
+        path = self.export(output, "--plain-weights")
+        data = taql(f"select DATA from {path}").getcol("DATA")[3:6, :, 0].reshape(3, 8, -1).mean(axis=2)[:, 1:-1]
         return data[1] / np.sqrt(data[0] * data[2])
 
     def test_a_real_sky_keeps_its_flux_and_its_phase(self):

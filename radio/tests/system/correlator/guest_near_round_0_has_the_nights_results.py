@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A guest begins nearer to round 0 than its flagger needs to settle. It must have just the night's integrations from
+"""A guest begins nearer to round 0 than its filters need to settle. It must have just the night's integrations from
 then on, and must resume, audit and export. In `beam` it has a beam too, which must be the night's."""
 # Bug: 1633
 # Cases: beam
@@ -21,7 +21,8 @@ with Lab() as c:
         return ok(c("beam", "b", "--run", run, "--follow", "--to", 600), "beam").partition(b"HEADER_END")[2]
 
     first = design(c.graph, "--inputs", 2, "--bandwidth", 256000, "--channels", 16, "--integration", LENGTH,
-                   "--flag-kurtosis", 4, *["--beam", "b:200,-40"] * ("beam" in sys.argv))
+                   "--flag-kurtosis", 4, "--spare-delay", 19456,
+                   *["--beam", "b:200,-40"] * ("beam" in sys.argv))
     c.run("--name", "sky", "--rate", "max")
     for antenna in "ant0", "ant1":
         ok(c("feed", antenna, input=noise.normal(0, 16, 512 * 1000).astype(np.int8).tobytes()), "feed")

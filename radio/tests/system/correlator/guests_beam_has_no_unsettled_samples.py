@@ -17,7 +17,7 @@ with Lab() as c:
         return np.frombuffer(file[file.index(b"HEADER_END") + 10:], np.float32).max()
 
     design(c.graph, "--inputs", 2, "--radius", 0.001, "--bandwidth", 256000, "--channels", 16, "--integration", 64,
-           "--flag-kurtosis", 4, "--beam", "b:200,-40")
+           "--flag-kurtosis", 4, "--spare-delay", 19456, "--beam", "b:200,-40")
     c.run("--name", "sky", "--rate", "max")
     for antenna in "ant0", "ant1":
         ok(c("feed", antenna, input=np.rint(noise + [12, 0]).astype(np.int8).tobytes()), "feed")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """docs/guests.md: of one correlator --to a time and another --from it, each integration is in exactly one. Here that
-time is nearer to round 0 than the flagger needs to settle. With --control it is later."""
+time is nearer to round 0 than the filters need to settle. With --control it is later."""
 # Bug: 1633
 import sys
 
@@ -11,7 +11,7 @@ TIME = START + (".9" if "--control" in sys.argv else ".1")
 
 with Lab() as c:
     first = design(c.graph, "--inputs", 2, "--bandwidth", 256000, "--channels", 16, "--integration", LENGTH,
-                   "--flag-kurtosis", 4)
+                   "--flag-kurtosis", 4, "--spare-delay", 19456)
     c.run("--name", "sky", "--rate", "max")
     for antenna in "ant0", "ant1":
         ok(c("feed", antenna, input=bytes(range(16)) * 32 * 2000), "feed")

@@ -9,6 +9,7 @@
 # Cores: 1
 import json
 import subprocess
+import re
 import unittest
 import urllib.error
 import urllib.request
@@ -95,7 +96,9 @@ class NothingIsLeftOut(Night):
         for engines in 1, 16:
             self.design("--simulate", "--sky", sky, "--inputs", 4, "--radius", 30e3, "--frequency", 30e9,
                         "--bandwidth", 1e4, "--channels", 4, "--integration", 8, "--centre=0,-89.9",
-                        "--engines", engines, "--beam", "b:173,-50")
+                        "--engines", engines, "--beam", "b:0,-89.9")
+            # Further than `correlator` would write it, for a fringe that turns a long way.
+            self.graph.write_text(re.sub(r"reach = .*", "", self.graph.read_text().replace("  0, -89.9,", "173, -50")))
             cluster = "--dir", self.folder / str(engines)
             tidelock("run", self.graph, *cluster, "--rounds", 1500, "--rate", "max")
             file = tidelock("beam", *cluster, "b", "--from", 100, "--to", 1300)

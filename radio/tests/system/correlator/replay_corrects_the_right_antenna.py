@@ -15,7 +15,7 @@ PLACES = {"a": "0 0 0", "b": "300 0 0", "c": "0 200 0"}
 with Lab() as c:
     def plan(path, names):
         (c.root / "layout").write_text("".join(f"{name} {PLACES[name]}\n" for name in names))
-        return design(path, *ARRAY, "--layout", c.root / "layout", "--integration", LENGTH)
+        return design(path, *ARRAY, "--layout", c.root / "layout", "--dut1=0", "--integration", LENGTH)
     def flagged(run, names):
         output = ok(c("read", "--run", run, "visibilities", "--from", 3400, "--to", 3900), "read")
         _, sums = list(integrations(output, first_slice, LENGTH, 8, 3).values())[-1]

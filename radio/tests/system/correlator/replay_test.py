@@ -7,7 +7,8 @@ from casacore.tables import table, taql
 
 from radio_support.scratch import Scratch, attempt, named, tidelock
 
-ARRAY = "--site=-30.7,21.4 --frequency 1.4e9 --bandwidth 64000 --channels 8 --control".split()
+ARRAY = ("--site=-30.7,21.4 --start 2027-01-01T00:00 --dut1 0 --frequency 1.4e9 --bandwidth 64000 --channels 8 "
+         "--control").split()
 SPAN = "--from", 3000, "--to", 3800
 ROUNDS = 6000
 
@@ -36,7 +37,8 @@ class Replay(Scratch):
     def observe(self):
         self.sky = self.write_sky([dict(ra_deg=210, dec_deg=-45, flux=0.5)])
         self.design_for(128)
-        run = self.start("--name", "dusk", "--rate", "max", "--retain", 1000, "--checkpoint-every", 500)
+        run = self.start("--name", "dusk", "--rate", "max", "--retain", 1000, "--rounds", 10 ** 8,
+                         "--checkpoint-every", 500)
         self.cluster = "--dir", run.dir
         tidelock("pin", *self.cluster, "--name", "all", "--from", 0, "--to", ROUNDS)
         tidelock("pin", *self.cluster, "--name", "burst", *SPAN)

@@ -29,7 +29,8 @@ struct Crasher : Stage {
 TIDELOCK_PLUGIN({.name = "crasher", .make = make<Crasher>})
 """
 FRAME, RATE, INTEGRATION, INTEGRATIONS, ROUNDS, FLUX = 512, 500, 200, 12, 3200, 0.5
-BAND = ["--channels", 16, "--bandwidth", 256 * RATE, "--integration", INTEGRATION, "--centre=170,-50"]
+BAND = ["--site=-26.7,116.7", "--start=2027-01-01T00:00", "--dut1=0",
+        "--channels", 16, "--bandwidth", 256 * RATE, "--integration", INTEGRATION, "--centre=170,-50"]
 ANTENNAS = range(5)
 END = f"2027-01-01T00:00:0{INTEGRATIONS * INTEGRATION / RATE}"
 

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """The kurtosis flagger should take out six like carriers within 300 Hz. With --control they are three."""
 # Bug: 2063
-# Open: always
 import sys
 
 import numpy as np

@@ -82,6 +82,7 @@ class Simulated(Scratch):
                                               "+0.075 B 250 -70  # the second target\n+0.125 cal 10 -60 calibrator\n")
         sources = [dict(ra_deg=ra, dec_deg=dec, flux=flux) for ra, dec, flux in ((10, -60, 0.8), (170, -50, 0.4), (250, -70, 0.2))]
         self.design("--inputs", 3, "--site=-60,0", "--integration", 512, "--schedule", self.folder / "schedule", "--simulate",
+                    "--ignore-notes",
                     "--sky", self.write_sky(sources, beam_deg=5))
         path = self.export(self.simulate(6))
         rows = taql(f"select *, -mscal.uvwj2000() as RIGHT from {path} where ANTENNA1 = 0 and ANTENNA2 = 2")
@@ -94,7 +95,7 @@ class Simulated(Scratch):
         np.testing.assert_allclose(rows.getcol("UVW"), rows.getcol("RIGHT"), atol=0.005)
 
     def test_a_stream_says_which_rounds_it_has_and_whose(self):
-        self.design("--inputs", 3, "--integration", 16, "--simulate")
+        self.design("--inputs", 3, "--integration", 32, "--simulate")
         array, output = Array(self.graph), self.simulate(4)
         whole = table(self.export(output), ack=False)
         first = array.rounds_for(1) + 5
@@ -112,11 +113,11 @@ class Simulated(Scratch):
         self.assertIn(f"begins with round {first}", refusal(tail, "--from", 0))
         self.assertIn("no frame of visibilities", refusal(tail[4:]))
         self.assertIn("with no gap", refusal(output[:array.frame_bytes] + tail))
-        self.design("--inputs", 3, "--integration", 16, "--simulate", "--frequency", "151e6")
+        self.design("--inputs", 3, "--integration", 32, "--simulate", "--frequency", "151e6")
         self.assertIn("another graph", refusal(output))
 
     def test_each_sub_band_makes_a_set_of_its_own_channels(self):
-        options = ("--inputs", 3, "--channels", 16, "--integration", 16, "--engines", 5, "--simulate")
+        options = ("--inputs", 3, "--channels", 16, "--integration", 32, "--engines", 5, "--simulate")
         self.design(*options)
         whole = table(self.export(self.simulate(2), "--flag-edges", 2), ack=False)
         self.design(*options, "--outputs", 2)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""docs/correlator.md: the flagger takes out carriers, and only "five or more" close together can pass for a line.
+"""docs/correlator.md: the flagger takes out carriers.
 
 Two carriers drift together, as a satellite's and its echo do; so do three or four; and one has a hum. With --control
 they keep their frequencies."""
