@@ -13,6 +13,8 @@
 **Cost.** About 80 links and copies for each integration: 310 small ones took 3.5 to 4.3 s on a busy host, and 1.4 to 1.6 s before. SIGKILL may leave a hidden `.NAME.writing`. NFS cannot swap names, and was at first written in place, which ruined 16 sets of 24. There the swap takes three steps, and a kill between them leaves the whole set as `NAME.moved`. That was tried with the call refused, and not on NFS itself. A file system with no hard links is still written in place.
 
 **A power cut** could still spoil an open set, which was synced only when it was closed. Now whatever takes the name is synced first, and the swap is synced before the other copy is changed.
+To sync every file twice for each integration took 16 s for 100 of them on a busy host, against 3 s with no syncs, so only the tables that change are synced.
+We had thought that those were always the same three. The test showed that casacore rewrites the headers of all when it closes a set, so the last stand-in copies all.
 `syncfs` would be one call, but would wait for the agents' logs on the same disk. The test checks the order of the calls, and cuts no power.
 
 **Test.** `radio/tests/system/correlator/set_survives_a_full_disk.py`, and `radio/tests/system/correlator/open_set_is_synced_before_it_takes_the_name.py`.

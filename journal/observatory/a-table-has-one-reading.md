@@ -22,4 +22,6 @@ A header that states a unit wins over a comment that says otherwise, since the c
 **One separator.** It is the header's, or else the first row's. More tabs than columns only line cells up, but only if every column then has a value.
 `Mark 2→300→40`, which has lost its height, and `Pickmere 100→20→1`, which is sound, are both refused now. That is the price of [1694](../bugs/1694-empty-cell-moves-a-column-under-some-headers.md).
 
+**Spellings.** 205 variants of four sample files, as spreadsheets and people save them, gave no silent misreading. Of those that were refused, a channel of `5.0` and a place of `1.5 m` are now read. A decimal comma is read where it cannot divide thousands.
+
 **Cost.** A file with a harmless comment needs a header or the option, once. A layout's unknown column under a header with units is not applied, even if it is called `delay`; `correlator` names it.

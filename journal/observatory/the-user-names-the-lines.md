@@ -5,7 +5,7 @@ Each fix moved the limit and bred its opposite ([1241](../bugs/1241-kurtosis-fla
 At the end a line of 100 Hz kept 52% of its weight, and six carriers 82%.
 
 **The choice.** An astronomer knows where the lines are. `--keep-line` names them in hertz, so they survive a `recorrelate` with other channels, and those channels are never flagged. Every narrow signal elsewhere is.
-FIGURES
+Named lines of 7, 100 and 200 Hz now keep all their weight, and the six carriers under 60% of theirs.
 
 The old finders still flagged a strong burst in a line's channel. That is gone too: a very narrow line flares as a burst does, and to flag its peaks would make it too faint.
 

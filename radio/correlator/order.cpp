@@ -141,8 +141,8 @@ std::string Order::confirmation(Round carrier, const Correlator& correlator) con
   const Round round = divide_up(std::max(from, carrier), step) * step;
   std::string text = fmt::format("{} from round {}", effect, round);
   if (from != 0 && from < carrier) text += fmt::format(", since round {} was logged already", from);
-  std::string doubt = scan ? doubt_about(*scan, round, correlator.clock()) : "";
-  if (scan && doubt.empty()) doubt = beams_flagged_in(*scan, correlator);
+  if (const std::string far = scan ? beams_flagged_in(*scan, correlator) : ""; !far.empty()) text += "; " + far;
+  const std::string doubt = scan ? doubt_about(*scan, round, correlator.clock()) : "";
   return doubt.empty() ? text : fmt::format("{}, but {}", text, doubt);
 }
 

@@ -180,6 +180,7 @@ void Exporter::close() {
 void Exporter::close_set() {
   await_write();
   const std::vector<std::string> lines = summary();
+  if (stand_in_) stand_in_->expect_closing();
   change_set([&] {
     for (const std::string& line : lines) set_->add_history(line);
     set_->note(origin());

@@ -12,11 +12,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLock = "table.lock";
 
-// All of the tables that change, but for the tiles and the lock.
-bool is_rewritten(const fs::path& file) {
+// All of the tables that change, but for the tiles and the lock. All tables do when the set is made or closed.
+bool is_rewritten(const fs::path& file, bool all_tables) {
   const fs::path table = file.parent_path();
   if (table.empty()) return file != kLock && file.string().find("_TSM") == std::string::npos;
-  return table == "FIELD" || table == "HISTORY" || table == "OBSERVATION";
+  return all_tables || table == "FIELD" || table == "HISTORY" || table == "OBSERVATION";
 }
 
 Fd open_to_sync(const fs::path& path) {
@@ -25,13 +25,12 @@ Fd open_to_sync(const fs::path& path) {
 
 void sync(const fs::path& path) { or_fail(fsync(open_to_sync(path).get()), "sync " + path.string()); }
 
-// All the writing is begun first, so that one commit of the file system's journal covers most of it. Only a new set has
-// changes in its other tables.
-void sync_tree(const fs::path& set, bool is_new) {
+// All the writing is begun first, so that one commit of the file system's journal covers most of it.
+void sync_tree(const fs::path& set, bool all_tables) {
   std::vector<fs::path> changed;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(set)) {
     const fs::path file = entry.path().lexically_relative(set);
-    if (!is_new && !entry.is_directory() && file.has_parent_path() && !is_rewritten(file)) continue;
+    if (!entry.is_directory() && file.has_parent_path() && !is_rewritten(file, all_tables)) continue;
     sync_file_range(open_to_sync(changed.emplace_back(entry)).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   for (const fs::path& path : changed) sync(path);
@@ -49,9 +48,9 @@ void exchange(const fs::path& set, const fs::path& other) {
 }
 
 // What loses the name is changed next, so the swap must be on the disk by then.
-void swap_names(const fs::path& set, const fs::path& other) {
+void swap_names(const fs::path& set, const fs::path& other, bool all_tables) {
   const bool is_new = !fs::exists(set);
-  sync_tree(other, is_new);
+  sync_tree(other, all_tables || is_new);
   is_new ? fs::rename(other, set) : exchange(set, other);
   sync(set.parent_path());
 }
@@ -85,13 +84,13 @@ void StandIn::take_its_place() const {
     const fs::path file = entry.path().lexically_relative(set_);
     if (entry.is_directory()) {
       fs::create_directory(aside_ / file);
-    } else if (is_rewritten(file)) {
+    } else if (is_rewritten(file, is_closing_)) {
       fs::copy_file(entry, aside_ / file);
     } else {
       fs::create_hard_link(entry, aside_ / file);
     }
   }
-  swap_names(set_, aside_);
+  swap_names(set_, aside_, is_closing_);
 }
 
 void StandIn::during(const std::function<void()>& write) {
@@ -105,7 +104,7 @@ void StandIn::during(const std::function<void()>& write) {
     fs::remove_all(aside_, ignored);
     throw;
   }
-  swap_names(set_, aside_);
+  swap_names(set_, aside_, is_closing_);
   fs::remove_all(aside_);
 }
 

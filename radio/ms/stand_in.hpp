@@ -20,6 +20,7 @@ class StandIn {
 
   const std::filesystem::path& path_while_written() const { return aside_; }  // Which casacore must be given.
   void during(const std::function<void()>& write);                            // The first write must make the set.
+  void expect_closing() { is_closing_ = true; }                               // By the next write.
 
  private:
   void lock();
@@ -28,6 +29,7 @@ class StandIn {
   std::filesystem::path set_;
   std::filesystem::path aside_;
   Fd lock_;
+  bool is_closing_ = false;
 };
 
 }  // namespace tidelock::radio

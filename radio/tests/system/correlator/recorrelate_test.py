@@ -49,7 +49,7 @@ class Recorrelate(Scratch):
             self.assertLess(np.linalg.norm(result.data[..., 0] - expected), 0.01 * np.linalg.norm(expected))
             np.testing.assert_array_equal(result.centres, [centre] * 2)
             self.assertTrue(self.cluster.audit(run=f"fine-{number}"))
-        tidelock("ms", *self.where, "--run", "fine-2", "--to", self.folder / "fine.ms")
+        tidelock("ms", *self.where, "--run", "fine-2", "--to", self.folder / "fine.ms", "--plain-weights")
         np.testing.assert_array_equal(table(str(self.folder / "fine.ms"), ack=False).getcol("DATA").ravel(),
                                       results[1].data.ravel())
 

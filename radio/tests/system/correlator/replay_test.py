@@ -30,7 +30,8 @@ class Replay(Scratch):
     def replay(self, cluster, source, name, *span):
         """The columns of the integrations that lie wholly in the last part of the span."""
         tidelock("replay", *cluster, "--run", source, "--name", name, "--graph", self.graph, *span)
-        self.set = self.export(tidelock("read", *cluster, "--run", name, "visibilities", "--from", 3400, "--to", 3800))
+        self.set = self.export(tidelock("read", *cluster, "--run", name, "visibilities", "--from", 3400, "--to", 3800),
+                               "--plain-weights")
         rows = table(self.set, ack=False)
         return {column: rows.getcol(column).tobytes() for column in ("TIME", "DATA", "WEIGHT_SPECTRUM", "UVW", "SCAN_NUMBER")}
 
