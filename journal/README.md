@@ -898,7 +898,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2261: A guest fails for good if disks return just after a forced seal](bugs/2261-guests-old-version-meets-a-seal-anew.md)
 - [2300: A clock that is an hour early cannot be told from a recording that begins so](bugs/2300-hour-early-source-or-recording.md)
 - [2301: A rehearsal's recording that begins over 25 minutes early is flagged](bugs/2301-early-rehearsal-is-flagged.md)
-- [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md) **(open)**
+- [2302: No receiver starts without etcd](bugs/2302-no-receiver-starts-without-etcd.md)
 - [2303: Samples that wait for a closed feed can be lost to one more failure](bugs/2303-samples-that-wait-can-be-lost.md)
 - [2304: A head whose receiver has overflowed takes the feed back from its standby](bugs/2304-head-that-overflowed-takes-the-feed-back.md)
 - [2305: Status and orders wait for an epoch that never comes](bugs/2305-status-waits-for-an-epoch-that-never-comes.md)
@@ -908,6 +908,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2540 to 2545: Six small faults of deployment](bugs/2540-six-faults-of-deployment.md)
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
 - [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)
+- [2500: A machine that is set aside loses its samples](bugs/2500-machine-that-is-set-aside-loses-its-samples.md)
+- [2501: A receiver is deaf once its interface has been made anew](bugs/2501-receiver-is-deaf-on-a-new-interface.md)
+- [2518: An unknown placeholder turns the standby off](bugs/2518-unknown-placeholder-turns-the-standby-off.md)
 - [2510: An export to a URL writes a local folder](bugs/2510-export-to-a-url.md)
 - [2511: A guest's archive does not name the feeds that it leaves out](bugs/2511-archive-lacks-the-hosts-other-feeds.md)
 - [2512: The next correlator forgets the field, gains and flags](bugs/2512-next-correlator-forgets-orders.md)

@@ -20,6 +20,17 @@ None of the alternatives was built, so these are reasons and not figures.
 | Samples count against a clean status once they have waited 3 s. | Once they span so many rounds. | A graph need not state a rate. Time is measured by marks: the furthest unlogged round is noted, and the wait ends when the log reaches it. |
 | `drain` waits for unlogged samples, and not for kept ones. | Wait for both. | One late packet would bar a machine's drain until its run was deleted. |
 
+## What the first real runs found
+
+The simulator's receivers answer at once. Of 112 cases with real ones, 11 failed at first, for these reasons:
+
+- **A closing bookmark ended after a fixed second.** A receiver goes on to the end of a second to prove its rate, so under load its last samples came later, and were deleted.
+  With twelve clusters on six cores, 7 of 12 changes of command lost 45 to 303 rounds. My first guess was a race in the coordinator, and I tightened that in vain.
+  Now a bookmark ends when its receiver has, and 10 of 10 lost none, under a somewhat lighter load.
+- **A stop dropped "the last two seconds", reckoned by the graph's rate.** With a rate that was 40 times the stream's, that was the whole backlog. Now nothing that had gone to the disk is dropped.
+- **A command that takes 5 s to listen** was given up after 3 s on every machine. It now has 20.
+- **Twins on a unicast port** cannot run the old and the new command together. They are closed and opened in turn, once the new command has started somewhere.
+
 ## Typed sources
 
 `Source::from_command` is the one place that looks into a command, for graph files and stored plans that do not give the kind. It finds `tidelock receive` anywhere in the line:

@@ -151,3 +151,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelockFeedSilent",run="dusk",feeds="ant7"}', value: 1}
           - {labels: '{alertname="TidelockLogClosed",run="west"}', value: 1}
+
+  - name: a wait is told when a tenth of its room has gone, and so are samples that were dropped
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_logging{job="tidelock",run="long"}', values: 1x60}
+      - {series: 'tidelock_bridge_seconds{job="tidelock",run="long"}', values: 7200x60}
+      - {series: 'tidelock_unlogged_seconds{job="tidelock",run="long"}', values: 0+15x60}
+      - {series: 'tidelock_logging{job="tidelock",run="short"}', values: 1x60}
+      - {series: 'tidelock_bridge_seconds{job="tidelock",run="short"}', values: 600x60}
+      - {series: 'tidelock_unlogged_seconds{job="tidelock",run="short"}', values: 0+15x60}
+      - {series: 'tidelock_dropped_bytes{job="tidelock",run="short"}', values: 0x8 1000+1000x52}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidelockSamplesWaiting",run="short"}', value: 1}
+          - {labels: '{alertname="TidelockSamplesDropped",run="short"}', value: 1}
