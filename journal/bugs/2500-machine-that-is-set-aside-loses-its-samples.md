@@ -6,4 +6,4 @@
 
 **Fix.** The head pulls from every machine on [the list](../observatory/the-list-of-receivers.md), and a machine stays on that until its samples are logged.
 
-**Test.** `tests/system/sources/machines_that_are_set_aside_keep_their_samples.py`
+**Test.** `tests/system/sources/machines_that_are_set_aside_keep_their_samples.py` holds the rule, but pauses the agents, and so passes at 0327ea23 too. The bug itself takes ten machines with throttled networks.

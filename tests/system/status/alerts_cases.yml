@@ -163,7 +163,7 @@ tests:
       - {series: 'tidelock_unlogged_seconds{job="tidelock",run="short"}', values: 0+15x60}
       - {series: 'tidelock_dropped_bytes{job="tidelock",run="short"}', values: 0x8 1000+1000x52}
     promql_expr_test:
-      - expr: *firing
+      - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="TidelockSamplesWaiting",run="short"}', value: 1}
