@@ -909,7 +909,6 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2400: A machine that copied a segment after its loss could not be drained](bugs/2400-copy-made-after-a-loss-bars-a-drain.md)
 - [2401: An absurd period of checkpoints made a node overrun its links](bugs/2401-next-cut-wraps-round.md)
 - [2500: A machine that is set aside loses its samples](bugs/2500-machine-that-is-set-aside-loses-its-samples.md)
-- [2501: A receiver is deaf once its interface has been made anew](bugs/2501-receiver-is-deaf-on-a-new-interface.md)
 - [2518: An unknown placeholder turns the standby off](bugs/2518-unknown-placeholder-turns-the-standby-off.md)
 - [2510: An export to a URL writes a local folder](bugs/2510-export-to-a-url.md)
 - [2511: A guest's archive does not name the feeds that it leaves out](bugs/2511-archive-lacks-the-hosts-other-feeds.md)

@@ -48,3 +48,9 @@ If a stranger is the first, it now also keeps the antenna out, where before both
 ## What was not done
 
 Recordings and packets share the proof, the coding check and the decoder, but `VdifConverter` and `Sequencer` still each put frames in order. The converter counts in frames, so that a resend gives the same bytes; the sequencer counts in time.
+
+## A cost that was not foreseen
+
+Live VDIF that states no rate now reaches its log once a second. `coordinator/runs/rerun_pace` takes the wait between two bursts for a queue, so an audit beside such a run keeps to its least pace.
+`radio/tests/system/packets/audit_of_an_interrupted_night_deletes_none_of_it.py` took 211 s, against 48 s before the proof, and 46 s with `--trust-rate`; one run each, on a busy host.
+It is not mended. To excuse a pause would also excuse those that the audit itself causes, and the live run comes first.

@@ -23,7 +23,8 @@ void describe_commands(const Plan& plan, const RunReports& reports, Status& stat
   }
 }
 
-std::string trouble_of(const ReceiverReport& report, bool is_heard) {
+std::string trouble_of(const ReceiverReport& report, bool is_heard, bool is_empty) {
+  constexpr Duration kFirstPacketPatience = 10s;
   const bool has_lasted = report.unchanged_ms * 1ms >= Listeners::kPatience;
   if (report.reception == Reception::absent && !report.trouble.empty())
     return "is being started again; it " + report.trouble;
@@ -33,6 +34,9 @@ std::string trouble_of(const ReceiverReport& report, bool is_heard) {
   if (report.reception == Reception::silent && has_lasted && !report.trouble.empty())
     return "has supplied nothing, and last said: " + report.trouble;
   if (report.reception == Reception::silent && has_lasted && is_heard) return "is getting no packets";
+  // With the wrong address or interface on every machine, nothing else would show it.
+  if (report.reception == Reception::silent && is_empty && report.unchanged_ms * 1ms >= kFirstPacketPatience)
+    return "has supplied nothing, since no packet has come";
   return {};
 }
 
@@ -47,7 +51,7 @@ void describe_receivers(const Plan& plan, const Listeners& listeners, LogId feed
   for (const auto& [id, listing, report] : log.receivers) {
     if (listing != Listing::listening) continue;
     if (report.pid != 0 && id != log.standby && (log.source_pid == 0 || id == head)) log.source_pid = report.pid;
-    if (const std::string trouble = trouble_of(report, is_heard); !trouble.empty())
+    if (const std::string trouble = trouble_of(report, is_heard, log.committed == 0); !trouble.empty())
       troubles.push_back(
           fmt::format("the receiver of {} on {} {}", plan.logs[feed].title(), plan.machines[id].name, trouble));
   }
