@@ -60,6 +60,11 @@ Each of these was in the first version, and none would have shown in a healthy r
 - **Its own claim** held each silence up for 2.5 s instead of 0.6.
 - **After a power cut of all,** the collector was made while the old tail was being sealed, and looked for the old flags at the wrong round. Two dead antennas of three then stalled the graph for good.
 
+After those, 5,000 fresh `--sources` seeds had 1,645 feeds with receivers, and none broke a check of theirs. One seed with no feed did not finish, with a plugin's output being made again in place; that mechanism has since gone.
+Five planted bugs were caught within 120 seeds each. The sixth, which drops samples that differ from the log, was missed in 600: few seeds have a machine that returns after its 10 s while the run goes on.
+
+On a host with ten runnable processes for each core, a dead antenna fell 4.1 s behind. The host's stalls look like bursts, and lengthen the wait.
+
 ## Other writers
 
 Two receivers that are started by hand, the attendant and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
