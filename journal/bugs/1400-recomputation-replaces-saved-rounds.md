@@ -8,7 +8,7 @@ A run whose stage is not deterministic has ended. The three machines that hold i
 
 **Fix.** Frames that are computed again are compared with the fingerprints that the first execution left ([1460](1460-erased-output-returns-with-other-bytes.md)). Those now outlast the machines of the node and of its output:
 
-- Before a frame goes to the log, its fingerprint is sent to two machines outside the log's ensemble (`agent/snapshots/fingerprint_copies`). They keep three stretches' in memory.
+- Before a frame goes to the log, its fingerprint is sent to two machines outside the log's ensemble (fingerprint_copies (since removed)). They keep three stretches' in memory.
   When the cell ends, for whatever reason, they write them as *partial* records, which are copied and trimmed like any other.
 - Each record has a copy on a machine that holds none of its rounds, if there is one. That is restored if a repair puts the rounds there.
 - A cell that passes saved rounds while their holders are away leaves no record of them. It would otherwise vouch for the next replay.
@@ -37,11 +37,11 @@ A replay reads every copy of a record, and stands for a second at each span that
 
 **Still open.** Fingerprints that were only in memory go when those two machines lose power together with the node's. So after a power cut, up to a stretch has none, as after each move under 5a247431.
 Those rounds wait if all their holders are away, until one returns or they are forgotten. Nothing else could show that they come out the same.
-`tests/system/logs/plugins_last_rounds_before_a_power_cut_do_not_wait.py` shows it.
+plugins_last_rounds_before_a_power_cut_do_not_wait.py (since removed) shows it.
 
 The comparison that `settle_known_rounds` skips changes no saved round, and is as it was.
 
-**Tests.** In `tests/system/logs`, `recomputation_changes_no_saved_round.py` and `sound_plugins_output_does_not_wait_for_its_holders.py`; and `tests/sim/logs/plugins_output_test.cpp`.
+**Tests.** In `tests/system/logs`, `recomputation_changes_no_saved_round.py` and sound_plugins_output_does_not_wait_for_its_holders.py (since removed); and `tests/sim/logs/plugins_output_test.cpp`.
 
 **Found by** a tester of the core.
 

@@ -7,7 +7,7 @@ A run whose stage is not deterministic had ended, and every copy of its output w
 **Cause.** The log's head compares a replay with the saved copies. With none left it stored the new frames unchecked, though the node's records have a fingerprint of each round.
 The last rounds of an abandoned tail were made again unchecked too.
 
-**Fix.** A frame that follows from a plugin takes the place of a saved one only if an earlier execution left the same fingerprint (`agent/cell/replay_check`).
+**Fix.** A frame that follows from a plugin takes the place of a saved one only if an earlier execution left the same fingerprint (replay_check (since removed)).
 
 - The frames wait in the output's ring until the agent has compared them with the node's records. A difference fails the run, and status names the rounds as lost.
 - Those fingerprints are kept apart from the output, also the ones of the present stretch ([1400](1400-recomputation-replaces-saved-rounds.md)).
@@ -41,7 +41,7 @@ The first must not be given B, and the second is promised B. The promises are ma
 **Cost.** Only where output that follows from a plugin is computed again. Rounds with no record are computed twice. An abandoned tail's output goes on a second later, and every node goes back for it.
 The plugins' nodes count a restart at each of those rewinds. The wire has a field more: an empty set in a feed's messages.
 
-**Tests.** `tests/system/logs/erased_output_never_returns_with_other_bytes.py`, `fingerprints_outlast_the_outputs_disks.py` beside it, and `tests/sim/logs/plugins_output_test.cpp`.
+**Tests.** `tests/system/logs/erased_output_never_returns_with_other_bytes.py`, fingerprints_outlast_the_outputs_disks.py (since removed) beside it, and `tests/sim/logs/plugins_output_test.cpp`.
 
 **Found by** a tester of the core, as a case of bug 1400.
 

@@ -12,7 +12,7 @@
 
 **Cost.** The later recording stops sooner. Its room for checkpoints is still taken without asking.
 
-**Test.** `tests/system/disks/later_recording_leaves_the_first_its_room.py`, and `SmallDisks.ALaterRecordingLeavesTheFirstItsRoom`.
+**Test.** `tests/system/disks/later_recording_leaves_the_first_its_room.py`.
 
 **Found by** a tester of the core.
 

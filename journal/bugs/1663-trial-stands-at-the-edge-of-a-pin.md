@@ -10,7 +10,7 @@ A recording with `--retain` has a sound plugin, and a pin that trimming has pass
 
 **Cost.** One or two seconds for each such edge.
 
-**Test.** `tests/system/logs/trial_ends_at_the_edge_of_a_pin.py`.
+**Test.** trial_ends_at_the_edge_of_a_pin.py (since removed).
 
 **Found by** a tester of the fixes.
 

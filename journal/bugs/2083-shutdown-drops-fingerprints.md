@@ -13,7 +13,7 @@ The nodes stop in the same turn, or they would save rounds whose fingerprints co
 
 **Cost.** An agent with records to write ends a sync later. It waits 5 s at most. `tidelock run` still kills its agents, so Ctrl-C there is a power cut; its machines all share one disk.
 
-**Test.** `tests/system/logs/fingerprints_outlast_an_orderly_shutdown.py`.
+**Test.** fingerprints_outlast_an_orderly_shutdown.py (since removed).
 
 **Found by** a tester of the core's fixes.
 
