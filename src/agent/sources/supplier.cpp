@@ -52,7 +52,11 @@ bool Supplier::connect() {
   dialled_ = machine.incarnation;
   connection_ = access_.network.dial(machine.address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
-  connection_->on_progress = [this] { heard_at_ = access_.loop.now(); };
+  // Over a slow path one answer may take longer than a machine is awaited.
+  connection_->on_progress = [this] {
+    heard_at_ = access_.loop.now();
+    unanswered_for_ = 0s;
+  };
   connection_->on_close = [this](const std::string&) { hang_up(); };
   return true;
 }
