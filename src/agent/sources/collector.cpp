@@ -66,6 +66,10 @@ void Collector::follow(const FeedList& list) {
   for (const MachineId machine : list.machines) add_supplier(machine);
 }
 
+void Collector::note_set_aside(const std::set<MachineId>& machines) {
+  for (auto& [machine, supplier] : suppliers_) supplier.note_set_aside(machines.contains(machine));
+}
+
 void Collector::tick() {
   const Time now = access_.loop.now();
   const Duration elapsed = std::min(now - std::exchange(ticked_at_, now), kLongestTick);

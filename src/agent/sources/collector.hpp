@@ -28,6 +28,7 @@ class Collector {
   Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOptions options);
 
   void follow(const FeedList& list);
+  void note_set_aside(const std::set<MachineId>& machines);
   void end_at(Round end) { end_ = end; }
   void note_sampled(Round round) { sampled_ = round; }  // By a clock. A gap up to there is believed, however long.
   void note_array(Round round, bool is_last) { silence_.note_array(round, is_last, access_.loop.now()); }

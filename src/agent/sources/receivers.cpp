@@ -75,6 +75,10 @@ void Receivers::follow(const std::shared_ptr<const Graph>& graph) {
 void Receivers::note_other_runs(const ClusterMap& map) {
   rivals_.clear();
   if (plan_.options.sources.empty()) return;
+  set_aside_.clear();
+  for (const auto& [id, straggler] : map.stragglers) {
+    if (straggler.incarnation == map.machines[id].incarnation) set_aside_.insert(id);
+  }
   for (const auto& [run, other] : map.runs) {
     if (run == plan_.run) continue;
     for (const auto& [feed, list] : other.listed) {
@@ -155,6 +159,7 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
   }
   logs_.admit_source(id, feed.token);
   feed.collector->follow(list_of(id));
+  feed.collector->note_set_aside(set_aside_);
   feed.collector->end_at(plan_.options.rounds);
   // Stamps follow UTC, or in a rehearsal the time since the submission.
   const std::int64_t origin_s = std::min(start_.value_or(INT64_MAX), first_submitted_s(plan_));

@@ -65,6 +65,7 @@ class Receivers {
   std::optional<std::int64_t> start_;
   std::uint64_t taken_up_for_ = 0;  // The submission.
   std::vector<Rival> rivals_;
+  std::set<MachineId> set_aside_;
   std::map<LogId, Feed> feeds_;
   Sessions<Session> sessions_;
   std::optional<Ticker> ticker_;  // Once there have been feeds.

@@ -48,7 +48,7 @@ void Supplier::ask(Pull pull, Round heard_end) {
 bool Supplier::connect() {
   const Machine& machine = access_.directory.machines[machine_];
   // In a copy of a cluster, the address of a machine that is down leads to the original's.
-  if (connection_ || !machine.up) return connection_ != nullptr;
+  if (connection_ || !(machine.up || is_set_aside_)) return connection_ != nullptr;
   dialled_ = machine.incarnation;
   connection_ = access_.network.dial(machine.address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };

@@ -40,6 +40,7 @@ class Supplier {
   void note_sound(const ByteSet& bytes);
   void wait(Duration time);  // Only time in which the feed is open counts.
   void check_connection();
+  void note_set_aside(bool is_so) { is_set_aside_ = is_so; }  // It counts as down, and yet may answer.
 
   bool is_excused() const { return unanswered_for_ >= hold_; }
   bool is_awaited() const;
@@ -73,6 +74,7 @@ class Supplier {
   Take take_;
   Task on_answer_;
   ConnectionPtr connection_;
+  bool is_set_aside_ = false;
   Incarnation dialled_ = 0;
   std::optional<Question> question_;
   Time asked_at_ = -kNever;
