@@ -65,6 +65,17 @@ Five planted bugs were caught within 120 seeds each. The sixth, which drops samp
 
 On a host with ten runnable processes for each core, a dead antenna fell 4.1 s behind. The host's stalls look like bursts, and lengthen the wait.
 
+## What it costs
+
+Cores for one antenna at 20,000 rounds a second, with six antennas on six agents of one idle host, and one receiver each. The two versions ran in turn.
+
+| | three runs | the agent's loop | the receiver and its service |
+|---|---|---|---|
+| 0327ea23 | 1.052, 1.016, 1.087 | 0.35 to 0.37 | 0.13 to 0.14 |
+| the collector | 1.098, 1.105, 1.099 | 0.40 in the one run that shows it | 0.13 |
+
+That is 0.047 more by the medians, and the aim was 0.03. The agent's loop now copies each sample out of the ring, which is our guess at the cause. To append from the ring where it lies has not been tried.
+
 ## Other writers
 
 Two receivers that are started by hand, the attendant and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
