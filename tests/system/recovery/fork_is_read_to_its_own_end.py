@@ -14,7 +14,7 @@ import sys
 sys.dont_write_bytecode = True
 from support.lab import *
 
-data = os.urandom(4100 * F); control = sys.argv[1:] == ["member"]
+data = os.urandom(5300 * F); control = sys.argv[1:] == ["member"]
 with Lab() as c:
     c.graph.write_text(GRAPH.replace("2000", "1000") + '[[node]]\nname = "hum"\nstage = "noise"\nparams = { seed = 3 }\n[[output]]\nname = "free"\nfrom = "hum"\n')
     c.cluster(6); need(c("submit", c.graph, "--machines", 6, "--retain", 4000).returncode == 0, "submit")
@@ -24,7 +24,8 @@ with Lab() as c:
     rack = [others[0], holders[2] if control else others[1]]; power_off(c, rack)
     first = status(c, "g")["outputs"][1]["saved"] + 100
     need(c("pin", "--from", first, "--to", first + 800, "--name", "p").returncode == 0, "pin"); feed(c, data[2100 * F:], 2100)
-    need(until(lambda: (x := c.status()) and x["outputs"][0]["saved"] >= 4100 and x["outputs"][1]["saved"] >= first + 800, 60), "no output")
+    need(until(lambda: (x := c.status()) and x["outputs"][0]["saved"] >= 5300 and x["outputs"][1]["saved"] >= first + 800, 60), "no output")
+    need(until(lambda: (x := c.status()) and x["inputs"][0]["first"] > 0, 60), "no input is trimmed")  # With all of it the two versions are joined.
     power_off(c); shutil.rmtree(c.root / "etcd"); ctl("snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd")
     for m in ["etcd", *rack]: c.start(m)
     need(until(lambda: (x := c.status()) and x["outputs"] and x["outputs"][1]["first"] > first + 6000, 60), "the two do not go on")
