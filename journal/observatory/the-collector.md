@@ -65,6 +65,20 @@ Five planted bugs were caught within 120 seeds each. The sixth, which drops samp
 
 On a host with ten runnable processes for each core, a dead antenna fell 4.1 s behind. The host's stalls look like bursts, and lengthen the wait.
 
+## Five nights
+
+Live packets of six antennas on 15 machines, one run each, with no cap on the network but for the slow pair's. No sum was wrong.
+
+| fault | antenna-seconds lost | the reader was behind by at most | and was back after |
+|---|---|---|---|
+| All machines and etcd are off for 10 s. | 11.7 of each antenna, in which no receiver ran | 17 s | 14 s |
+| etcd is away for 60 s, and a head is lost meanwhile. | 0 | 49 s | 13 s |
+| Both of an antenna's machines are slow. | 0 | 3.1 s | 0 s |
+| An antenna is silent for 40 s. | 0.04 beyond the silence, which we have not traced | 1.2 s | 1 s |
+| Every machine reboots in turn. | 0 | 0.9 s | 0 s |
+
+With networks that were 70% full, the reader did not come back in any of the five, as recovery fed on itself. That was so before. The night without etcd then also filled its 6 GB of disk, and ended early.
+
 ## What it costs
 
 Cores for one antenna at 20,000 rounds a second, with six antennas on six agents of one idle host, and one receiver each. The two versions ran in turn.
