@@ -162,7 +162,10 @@ void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std
     throw BadInput(fmt::format("it would begin at round {}, and end at {}; rounds are counted as in run {}", guest.from,
                                options.rounds, host));
   }
-  set_inherited_lists(graph, before ? inherited_lists(resumed) : inherit(cluster, after, graph, options));
+  const std::vector<InheritedList> lists = before ? inherited_lists(resumed) : inherit(cluster, after, graph, options);
+  if (before && !after.empty() && (lists.empty() ? !inherit(cluster, after, graph, options).empty() : after == "none"))
+    throw BadInput(fmt::format("run {} began with other orders than --after {} gives; delete it first", name, after));
+  set_inherited_lists(graph, lists);
   options.clock.rate = status.options.clock.rate;
   std::erase_if(options.sources, [&](const auto& source) { return guest.follows(graph.log(source.first).name); });
   name_unfed_inputs(graph, options);

@@ -9,9 +9,8 @@
 namespace tidelock::cli {
 namespace {
 
-bool follows(const RunOptions& next, const RunOptions& last, bool last_has_ended) {
-  return next.guest && last.guest && next.guest->host == last.guest->host && next.guest->from > last.guest->from &&
-         (last_has_ended || next.rounds > last.rounds);
+bool follows(const RunOptions& next, const RunOptions& last) {
+  return next.guest && last.guest && next.guest->host == last.guest->host && next.guest->from > last.guest->from;
 }
 
 std::vector<Status> statuses_of(ClientSession& session, bool only_under_way, Duration timeout) {
@@ -70,7 +69,7 @@ class Predecessor {
 void refuse_to_forget(const ClusterLocation& cluster, const RunOptions& options) {
   ClientSession session(cluster.resolve());
   std::vector<Status> earlier = statuses_of(session, false, ClientSession::kPatience);
-  std::erase_if(earlier, [&](const Status& run) { return !follows(options, run.options, !is_under_way(run.state)); });
+  std::erase_if(earlier, [&](const Status& run) { return !follows(options, run.options); });
   Round latest = 0;
   for (const Status& run : earlier) latest = std::max(latest, run.options.guest->from);
   for (const Status& run : earlier) {
@@ -127,7 +126,8 @@ std::string successor_of(ClientSession& session, const Plan& plan, Duration time
   const RunOptions own = plan.options;  // The plan may change while the cluster is asked.
   for (const Status& run : statuses_of(session, true, timeout)) {
     const auto is_own_feed = [&](const LogStatus& log) { return log.is_feed && !run.options.guest->follows(log.name); };
-    if (follows(run.options, own, false) && std::ranges::any_of(run.logs, is_own_feed)) return run.name;
+    if (follows(run.options, own) && run.options.rounds > own.rounds && std::ranges::any_of(run.logs, is_own_feed))
+      return run.name;
   }
   return {};
 }

@@ -1,4 +1,4 @@
-// One correlator after another. A guest follows another of the same host if it begins later, and outlasts that one.
+// One correlator after another. A guest follows another of the same host if it begins later.
 // Orders must not get lost between the two unless the user says so.
 #pragma once
 
@@ -18,7 +18,8 @@ std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const
 std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::string& after, const Graph& graph,
                                    const RunOptions& options);
 
-// The name of a run under way that follows this one, or nothing. Throws Failure if the cluster does not answer.
+// The name of a run under way that follows and outlasts this one, or nothing. Throws Failure if the cluster does not
+// answer.
 std::string successor_of(ClientSession& session, const Plan& plan, Duration timeout);
 
 }  // namespace tidelock::cli

@@ -48,7 +48,11 @@ with Lab() as c:
     late = "submit", graph, "--name", "late", "--feeds-of", "sky", "--from", CHANGE, "--to", END
     refusal = c(*late)
     insist(refusal.returncode == 2 and b"--after early" in refusal.stderr, f"without --after: {refusal.stderr}")
+    refusal = c(*late[:-1], END - 100)
+    insist(refusal.returncode == 2 and b"--after early" in refusal.stderr, f"with the same end: {refusal.stderr}")
     ok(c(*late, "--after", "early"), "submit")
+    refusal = c(*late, "--after", "none")
+    insist(refusal.returncode == 2 and b"other orders" in refusal.stderr, f"with another --after: {refusal.stderr}")
     refusal = order("correct ant0 gain=0\n")
     insist(refusal.returncode == 2 and b"run late follows" in refusal.stderr, f"a later order: {refusal.stderr}")
     ok(c("stop", "--run", "late"), "stop")
