@@ -8,7 +8,11 @@
 
 **Fix.** Large pings go only where work already stands, as 1605 now says.
 
-**Cost.** None.
+**It came back** when a checkpoint that stands began to call for large pings too ([status by progress](../recovery/status-by-progress.md)): the graph's snapshots have 4 KiB. The test failed 5 times of 5.
+Now a standstill sends large pings down a path only if they pass from one of its ends to somebody, which each end tries on connections whose silence blames nobody. Where they pass nowhere the graph goes on, and status says that checkpoints are not moving.
+To count the machines whose snapshots wait would not do: with one large node, a broken switch looks like one broken card.
+
+**Cost.** Under a second more to find a machine that loses large packets, where only a standstill shows it.
 
 **Test.** `tests/system/failover/small_frames_go_on_where_no_large_packet_passes.py`.
 

@@ -4,7 +4,7 @@
 [2204](../bugs/2204-guest-stays-where-large-packets-are-lost.md), [2205](../bugs/2205-trimming-stops-where-large-packets-are-lost.md) and [2517](../bugs/2517-etcd-with-logins-is-never-compacted.md).
 Large pings had been given one more trigger in each of 1605, 1664 and 1908, and each time the next kind of traffic was left out.
 
-**Rule** (`coordinator/runs/standstills`). A thing that has work waiting has a position, and stands until that changes. After 2.5 s its machine sends large pings to its peers, and to two others if it has fewer.
+**Rule** (`coordinator/runs/standstills`). A thing that has work waiting has a position, and stands until that changes. After 2.5 s its machine sends large pings to its peers, and to two others if it has fewer, unless they pass nowhere ([1664](../bugs/1664-large-pings-stop-a-graph-of-small-frames.md)).
 After 10 s it is a problem in status, with that machine.
 
 | thing | has work waiting if | position |

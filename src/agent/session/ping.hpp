@@ -11,8 +11,12 @@ struct Ping {
   static constexpr std::uint8_t kType = 0;
   Incarnation to = 0;
   std::string padding;
-  TL_FIELDS(to, padding)
+  bool asks_of_large_packets = false;  // Whether they pass between that agent and anybody.
+  TL_FIELDS(to, padding, asks_of_large_packets)
 };
+
+// The type of a ping's empty answer, in place of 0, if they have passed lately.
+constexpr std::uint8_t kLargePacketsPass = 3;
 
 // Asks for a ping of that size to a third machine. See member_timer.hpp.
 struct AskTrial {

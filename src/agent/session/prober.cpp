@@ -17,6 +17,7 @@ constexpr int kSentries = 3;
 constexpr std::size_t kFewMachines = 10;  // That can all keep dialling each other.
 constexpr std::size_t kSuspectsPerPing = 8;
 constexpr std::size_t kJumboFrameBytes = 9000;
+constexpr std::size_t kLargeTrials = 3;
 
 // A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
 void add_sentry_duty(const ClusterMap& map, MachineId self, std::set<MachineId>& peers) {
@@ -60,8 +61,11 @@ Prober::Prober(Loop& loop, Network& network, NotingNetwork& others, const Cluste
     caller.connection->on_message = [this, &caller, self](const Message& ping) {
       if (ping.type == AskTrial::kType)
         return void(caller.trial = members_.try_path(expect<AskTrial>(ping), *caller.connection));
-      if (expect<Ping>(ping).to != self) return callers_.close(caller);
-      if (caller.connection->queued_bytes() == 0) caller.connection->send(0, {}, {});
+      const auto asked = expect<Ping>(ping);
+      if (asked.to != self) return callers_.close(caller);
+      if (asked.asks_of_large_packets) try_large_packets();
+      const std::uint8_t answer = asked.asks_of_large_packets && passes_large_packets() ? kLargePacketsPass : 0;
+      if (caller.connection->queued_bytes() == 0) caller.connection->send(answer, {}, {});
     };
   });
 }
@@ -76,6 +80,7 @@ Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 
 // A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
 void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
+  self_ = self;
   if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear(), suspects_.clear();
   ticker_.set_period(kPingPeriod +
                      (grace_for_logs(map_) + grace_for_peers(map_.machines.size())) / kPingsPerConnection);
@@ -136,8 +141,24 @@ void Prober::check_oldest_connection() {
   if (oldest != peers_.end() && age(*oldest) >= kPingsPerCheck) dial(oldest->first, oldest->second);
 }
 
+void Prober::try_large_packets() {
+  if (self_ == kNoMachine || pings_ < next_large_trial_) return;
+  next_large_trial_ = pings_ + kPingsPerCheck / 2;
+  large_trials_.clear();
+  for (std::size_t step = 1; step < map_.machines.size() && large_trials_.size() < kLargeTrials; ++step) {
+    const Machine& machine = map_.machines[(self_ + step) % map_.machines.size()];
+    if (!machine.up) continue;
+    Connection& trial = *large_trials_.emplace_back(network_.dial(machine.address, Lane::echo));
+    trial.on_message = [this](const Message&) { large_packets_pass_until_ = pings_ + kPingsPerCheck; };
+    trial.on_close = [](const std::string&) {};
+    send(trial, Ping{machine.incarnation, std::string(kJumboFrameBytes, ' ')});
+  }
+}
+
 void Prober::ping_all() {
   ++pings_;
+  if (has_standstill_) try_large_packets();
+  if (pings_ > next_large_trial_) large_trials_.clear();
   members_.tick();
   take_up_suspects();
   check_oldest_connection();
@@ -145,11 +166,13 @@ void Prober::ping_all() {
     if (peer.unanswered == 0) peer.previous.reset();
     if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
     // A path may lose only large packets. So where work stands a ping fills one, as do all after it until an answer.
-    const bool stands = has_stalled_log_ || has_standstill_ || std::ranges::count(suspects_, id) > 0;
+    const bool may_be_the_path = has_standstill_ && (passes_large_packets() || peer.passes_large_packets);
+    const bool stands = has_stalled_log_ || may_be_the_path || std::ranges::count(suspects_, id) > 0;
     peer.stood_for = stands ? peer.stood_for + 1 : 0;
     peer.gets_large_pings =
         (peer.gets_large_pings && peer.unanswered > 0) || peer.stood_for % kPingsPerCheck == kPingsOfAStall;
-    send(*peer.connection, Ping{peer.incarnation, std::string(peer.gets_large_pings ? kJumboFrameBytes : 0, ' ')});
+    const std::size_t padding = peer.gets_large_pings ? kJumboFrameBytes : 0;
+    send(*peer.connection, Ping{peer.incarnation, std::string(padding, ' '), has_standstill_});
     ++peer.unanswered;
   }
 }
@@ -159,7 +182,10 @@ void Prober::dial(MachineId id, Peer& peer) {
   peer.owes_check = false;
   peer.previous = std::exchange(peer.connection, network_.dial(map_.machines[id].address, Lane::echo));
   if (peer.previous) peer.previous->on_close = [](const std::string&) {};
-  peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };
+  peer.connection->on_message = [&peer](const Message& answer) {
+    peer.unanswered = 0;
+    peer.passes_large_packets = answer.type == kLargePacketsPass;
+  };
   peer.connection->on_close = [&peer](const std::string&) { peer.connection.reset(); };
 }
 

@@ -7,6 +7,9 @@
 // A firewall may spare only old connections. So a peer is dialled afresh after anything else here has dialled it in
 // vain, or if its trunk is silent. Among many machines that is all, but that three keep dialling the coordinator for
 // its clients.
+//
+// Where the coordinator sees a standstill, a path gets large pings only if they pass from one of its ends to somebody.
+// If they pass nowhere, to set machines aside would mend nothing, and would stop what still moves in small packets.
 #pragma once
 
 #include "agent/session/member_timer.hpp"
@@ -38,7 +41,8 @@ class Prober {
     bool is_suspect = false;  // So it is watched only until it answers.
     bool owes_check = false;  // Of whether it can still be dialled.
     bool gets_large_pings = false;
-    int stood_for = 0;  // Pings.
+    bool passes_large_packets = false;  // To somebody, by its last answer.
+    int stood_for = 0;                  // Pings.
     ConnectionPtr connection;
     ConnectionPtr previous;        // It may yet answer, if handshakes are merely slow.
     int unanswered = 0;            // Counting pings instead of time, so that a pause of this process blames nobody.
@@ -54,12 +58,15 @@ class Prober {
   Peer* watch(MachineId id);  // Null if it is down.
   void take_up_suspects();
   void check_oldest_connection();
+  void try_large_packets();
+  bool passes_large_packets() const { return pings_ < large_packets_pass_until_; }
   void ping_all();
   void dial(MachineId id, Peer& peer);
 
   Network& network_;
   NotingNetwork& others_;  // By which the rest of the agent dials.
   const ClusterMap& map_;
+  MachineId self_ = kNoMachine;
   std::map<MachineId, Peer> peers_;
   std::set<MachineId> guarded_;  // Those that it watches as a sentry.
   std::vector<MachineId> suspects_;
@@ -67,6 +74,9 @@ class Prober {
   bool has_standstill_ = false;
   std::size_t next_suspect_ = 0;
   std::uint64_t pings_ = 0;
+  std::vector<ConnectionPtr> large_trials_;  // Their silence blames nobody.
+  std::uint64_t next_large_trial_ = 0;       // In pings.
+  std::uint64_t large_packets_pass_until_ = 0;
   MemberTimer members_;
   Sessions<Caller> callers_;
   Ticker ticker_;
