@@ -72,8 +72,9 @@ def free_rings():
     """Killed receivers leave their rings for the machine's next start, which a scratch folder never has."""
     for memory in Path("/dev/shm").glob(f"tidelock-{os.geteuid()}-*"):
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            owner = (memory / "folder").readlink()
-            if owner.is_relative_to(tempfile.gettempdir()) and not owner.exists():
+            owner, top = (memory / "folder").readlink(), Path(tempfile.gettempdir())
+            # The folder itself may lie on a mount that only another test can see.
+            if owner.is_relative_to(top) and not (top / owner.relative_to(top).parts[0]).exists():
                 lock = os.open(memory, os.O_RDONLY)
                 stack.callback(os.close, lock)
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Its users hold it shared.

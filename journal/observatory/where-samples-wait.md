@@ -34,3 +34,7 @@ Elsewhere an agent starts one when it has a stream and finds none, so that a clu
 
 **A receiver that is started by hand still has its `Forwarder` and spool.** The design has it run a collector over a folder of its own, which would delete both. That was not built.
 So it keeps the old limits: its memory dies with it, it flags its own gaps, and samples that come after their flags are not kept.
+
+## Memory that was left behind
+
+A ring whose folder has gone is freed by the next process that opens any stream. At first that went by whether the folder could be seen. But containers can share /dev/shm and no mounts, so one machine could free the last second of another that was down. Now only a process under the same mounts frees a ring. What a vanished container left stays until the host restarts.

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kMemory = "/dev/shm";
 constexpr const char* kOwnerLink = "folder";
+constexpr const char* kMountsLink = "mounts";
 
 std::string memory_prefix() { return fmt::format("tidelock-{}-", geteuid()); }
 
@@ -39,11 +40,17 @@ bool is_at(const Fd& folder, const fs::path& path) {
   return fstat(folder.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 && opened.st_ino == named.st_ino;
 }
 
-// Processes that were killed have left it.
+fs::path own_mounts() {
+  std::error_code ignored;
+  return fs::read_symlink("/proc/self/ns/mnt", ignored);
+}
+
+// Processes that were killed have left it. Under other mounts its folder may be there, and only out of sight.
 void free_abandoned_memory() {
   for (const fs::directory_entry& entry : list_entries(kMemory)) {
     if (!entry.path().filename().string().starts_with(memory_prefix())) continue;
     std::error_code error;
+    if (fs::read_symlink(entry.path() / kMountsLink, error) != own_mounts()) continue;
     const fs::path owner = fs::read_symlink(entry.path() / kOwnerLink, error);
     const Fd folder = open_folder(entry.path());
     struct stat status {};
@@ -100,6 +107,8 @@ StreamPlaces::StreamPlaces(const fs::path& machine_folder)
     use_ = open_folder(memory_);
     if (use_ || errno != ENOENT) or_fail(use_ ? flock(use_.get(), LOCK_SH) : -1, "lock " + memory_.string());
   } while (has_lost_its_memory());
+  std::error_code ignored;
+  fs::create_symlink(own_mounts(), memory_ / kMountsLink, ignored);
   if (symlink(disk_.parent_path().c_str(), (memory_ / kOwnerLink).c_str()) < 0 && errno != EEXIST)
     or_fail(-1, "write in " + memory_.string());
   fill_memory();

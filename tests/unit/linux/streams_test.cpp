@@ -282,6 +282,21 @@ TEST_F(Stream, MemoryThatWasLeftIsFreedOnceItsFolderHasGone) {
   EXPECT_FALSE(fs::exists(memory));
 }
 
+TEST_F(Stream, MemoryThatWasLeftUnderOtherMountsIsKept) {
+  open();
+  stop_service();
+  hear({0, 5000});
+  const fs::path memory = agent->places().memory();
+  receiver.reset(), agent.reset();
+  fs::remove(memory / "mounts");
+  fs::create_symlink("mnt:[1]", memory / "mounts");
+  fs::remove_all(folder.path);
+  const ScratchFolder other;
+  places.emplace(other.path);
+  EXPECT_TRUE(fs::exists(memory));
+  fs::remove_all(memory);
+}
+
 TEST_F(Stream, AReaderNeverGetsBytesThatWereWrittenOver) {
   open();
   stop_service();
