@@ -40,14 +40,17 @@ The attendant waited 15 s, since it could not tell a dead receiver from a dead a
 | the schedule, or UTC | A rehearsal, an array that has not begun, and one that has stopped are all flagged. |
 | the last sample, plus the time of silence | After a restart of the receiver it stays behind by the outage, for good. |
 | the array's round, less a margin | The last rounds of a run are never written, and a full disk is a deadlock. |
-| **where the array was a moment ago** | Chosen, as the attendant does. The moment is 0.6 s, plus the lateness that the antenna had. |
+| **where the array was a moment ago** | Chosen, as the attendant does. The moment is 0.3 s, plus the lateness that the antenna had. |
 
-The array's round is the median of the antennas that are not being flagged. Flags begin only when that is ahead by half the margin. This one comparison replaces the attendant's count of who is being heard:
+The array's round is the median of the antennas that are not being flagged. Flags begin only when that is ahead by as much. This one comparison replaces the attendant's count of who is being heard:
 if most of the array stops, so does the median. A new head reads its log's last round to learn that the antenna was being flagged, in place of the attendant's note in the plan.
 
 A stream in bursts looks dead between them, and its first pause cannot be learnt from earlier ones. But the first burst's size gives it away. So the measure is the spread of arrival time less sampling time.
 A real stream also begins with a burst, of what waited for its rate to be proven. That made a death in the first 20 s cost 2.0 s, so the first second's measure is dropped once the stream has gone on.
 An antenna that this head has never heard may only be late, and gets 10 s. Our first rule for that was a lead of 10 s in rounds, which an array that begins at a later round has at once.
+
+The trail was at first 0.6 s, like the wait. But the array's round comes by way of the coordinator, and is about 0.2 s old, so the antenna stayed 0.8 s behind, and 1.054 s on a busy host.
+The wait is what protects a stream that stalls, so it stays, and only the trail was halved.
 
 A stream that stalls for the first time, for over 0.6 s, and then delivers what it had kept, is flagged. Its samples stay on the disk. That is what a limit of one second costs.
 

@@ -5,7 +5,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kTimeToFlag = 400ms;  // From the decision until a reader has the output.
-constexpr Duration kLongestTrail = 2s;
+constexpr Duration kLongestMargin = 1s;
 constexpr Duration kFirstPeriod = 1s;
 constexpr double kPauseMargin = 1.5;
 }  // namespace
@@ -52,10 +52,11 @@ bool Silence::is_left_behind(Round next, Duration lead, Time now) const {
 Round Silence::flag_end(Duration silent_for, Round next, Time now) {
   if (limit_ == 0s || rate_ <= 0 || silent_for == 0s) return 0;
   const Duration patience = std::max(limit_ - kTimeToFlag, longest_pause());
-  const Duration trail = std::max(std::min(limit_ - kTimeToFlag, kLongestTrail), longest_pause());
-  if (!is_flagging_ && (silent_for < patience || !is_left_behind(next, lateness_ + trail / 2, now))) return 0;
+  const Duration margin = std::max(std::min((limit_ - kTimeToFlag) / 2, kLongestMargin), longest_pause() / 2);
+  if (!is_flagging_ && (silent_for < patience || !is_left_behind(next, lateness_ + margin, now))) return 0;
   is_flagging_ = is_known_ = true;
-  return array_at(now - lateness_ - trail);
+  // The array's round is old already when it gets here, so a trail as long as the patience would exceed that.
+  return array_at(now - lateness_ - std::max(margin, longest_pause()));
 }
 
 }  // namespace tidelock

@@ -1,4 +1,5 @@
 """A night on packets, with no option for it: a dead antenna is flagged and named, and an early submission is no lag."""
+# Cores: 4
 import os
 import re
 import subprocess
@@ -10,7 +11,7 @@ from radio_support.scratch import PROGRAM, Scratch, named, tidelock
 
 
 class Defaults(Scratch):
-    def test_only_a_live_receivers_antenna_is_flagged_by_default(self):
+    def test_only_a_live_receivers_antenna_is_flagged_and_within_a_second(self):
         live = "tidelock receive --listen {239.1.0.1+input}:7148"
         for source, options, seconds in ((live, [], 1), (live + " --hold=90", [], 1), (live + " --hold $HOLD", [], 1),
                                          (live, ["--flag-silent", 3], 3), (live, ["--flag-silent", 0], 0),
@@ -43,7 +44,7 @@ class Defaults(Scratch):
             return "feed ant1 is silent, while others get samples" in seen["problems"]
 
         status = cluster.wait_until(is_named)
-        self.assertLess(max(behind_s), 11)  # A busy host makes bursts. The simulator holds it to one second.
+        self.assertLess(max(behind_s), 1)
         cluster.wait_for_round(named(status["inputs"], "ant0")["acked"] + 5000)
         status = cluster.wait_until(lambda seen: [one["name"] for one in seen["inputs"] if one["silent"]] == ["ant1"])
         self.assertGreater(named(status["inputs"], "ant1")["flagged"], 5000)
