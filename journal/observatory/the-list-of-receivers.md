@@ -30,6 +30,7 @@ The simulator's receivers answer at once. Of 112 cases with real ones, 11 failed
 - **A stop dropped "the last two seconds", reckoned by the graph's rate.** With a rate that was 40 times the stream's, that was the whole backlog. Now nothing that had gone to the disk is dropped.
 - **A command that takes 5 s to listen** was given up after 3 s on every machine. It now has 20.
 - **Twins on a unicast port** cannot run the old and the new command together. They are closed and opened in turn, once the new command has started somewhere.
+  A second change made the machine on trial stuck too, and it was kept as the proof, so none was ever given. It is now closed, and tried afresh.
 
 ## Typed sources
 

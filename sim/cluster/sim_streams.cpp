@@ -6,6 +6,10 @@ constexpr Duration kStartTime = 60ms;
 constexpr Duration kPatience = 50ms;  // With a late packet.
 constexpr Duration kLately = 200ms;
 constexpr Duration kSyncPeriod = 700ms;
+bool lacks_port(const SimStreams& streams, const std::string& command) {
+  return command.starts_with("alone") && streams.count_running("alone") > 0;
+}
+
 }  // namespace
 
 StreamId SimStreams::name_of(const StreamJob& job) const {
@@ -39,6 +43,7 @@ StreamState SimStreams::look(StreamId name) {
   if (!stream.is_running || now() - stream.wrote_at > kLately) state.reception = Reception::absent;
   if (!stream.is_running && stream.users.empty()) state.reception = Reception::closed;
   if (stream.command.starts_with("broken")) state.trouble = "exited with code 2";
+  if (!stream.is_running && lacks_port(*this, stream.command)) state.trouble = "Address already in use";
   state.pid = stream.is_running ? 1 : 0;
   return state;
 }
@@ -118,7 +123,7 @@ void SimStreams::tick() {
     if (stream.is_running && !is_frozen) run_receiver(stream);
     if (stream.users.empty() && stream.is_running) end_receiver(stream, 0s);
     if (!stream.is_running && !stream.users.empty() && now() >= stream.starts_at &&
-        !stream.command.starts_with("broken")) {
+        !stream.command.starts_with("broken") && !lacks_port(*this, stream.command)) {
       stream.is_running = true;
       stream.heard_at = stream.wrote_at = now();
       stream.state.reception = Reception::silent;

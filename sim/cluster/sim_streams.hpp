@@ -1,6 +1,6 @@
 // One machine's receivers in the simulator, and what they keep. They outlive its agent, but not a power cut.
 //
-// A command's first word says what it does: `broken` never starts, `deaf` hears nothing, and
+// A command's first word says what it does: `broken` never starts, `deaf` hears nothing, `alone` shares no port, and
 // any other works. Its last word names the antenna. Samples follow from their place, so only the places are stored.
 #pragma once
 

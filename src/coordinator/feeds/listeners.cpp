@@ -127,8 +127,9 @@ class Listeners::Step {
     bool is_trying = false;
     for (const MachineId id : std::span(ranked).subspan(wanted_)) {
       if (beside != ranked.end() && id == *beside) continue;
-      if (is_spare(id, best) && !(awaits_restart && hears(id))) close(id);
-      is_trying |= id == memory_.on_trial || (awaits_restart && hears(id));
+      const bool proves_the_command = awaits_restart && hears(id) && !is_stuck(id);
+      if (is_spare(id, best) && !proves_the_command) close(id);
+      is_trying |= id == memory_.on_trial || proves_the_command;
     }
     if (wanted_ == 1) free_the_port(ranked);
     if (!is_trying && std::ranges::none_of(ranked, [&](MachineId id) { return is_starting(id); })) try_another(best);
@@ -244,6 +245,7 @@ class Listeners::Step {
     if (!must && (!may_gain || !reports_.is_calm())) return;
     const MachineId id = choose(first);
     if (id == kNoMachine || tried_at(id) > now_ - kTurn) return;
+    if (is_stuck(id)) return;  // Its old receiver has yet to free the port.
     const bool gains = std::pair(share_rack(id, first), load_.streams[id] + 1) <
                        std::pair(share_rack(last, first), load_.streams[last]);
     if (!must && !(gains && reports_.settled(id) && (last != node_ || share_rack(last, first)))) return;

@@ -315,6 +315,25 @@ TEST_P(ChangedCommand, ReplacesTheOldReceiverOnlyOnceItHears) {
 }
 INSTANTIATE_TEST_SUITE_P(Mistyped, ChangedCommand, testing::Values("deaf {node}", "broken {node}"));
 
+// The parameter is the time in ms from when a third machine is listed to try the first change, until the second.
+struct ChangedTwice : Receiving, testing::WithParamInterface<int> {};
+
+TEST_P(ChangedTwice, TakesEffectOnAPortThatCannotBeShared) {
+  prepare("abcde");
+  options.sources[kFeed].command = "alone first {node}";
+  observe();
+  change_command("alone second {node}");
+  for (int look = 0; look < 2000 && listeners().size() < 3; ++look) world.run_for(10ms);
+  ASSERT_EQ(listeners().size(), 3);
+  world.run_for(GetParam() * 1ms);
+  change_command("alone third {node}");
+  world.run_for(45s);
+  EXPECT_EQ(count_running("alone third "), 2);
+  EXPECT_EQ(count_running(""), 2);
+  expect_whole();
+}
+INSTANTIATE_TEST_SUITE_P(During, ChangedTwice, testing::Values(0, 20, 50, 100, 200, 400, 1000));
+
 TEST_F(Receiving, AMistypedCommandOnAUnicastPortLosesNothingThatWasKept) {
   prepare("abcde");
   options.sources[kFeed].standby = false;
