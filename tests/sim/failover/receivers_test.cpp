@@ -129,6 +129,10 @@ TEST_F(Receiving, NoSampleCrossesTheNetworkOrLingersWhileTheHeadHears) {
 
 TEST_F(Receiving, OnlyWhatBothMachinesMissedIsFlagged) {
   begin("abcd");
+  // A third machine is tried as soon as one is deaf, and would hear what both miss.
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &head() && &each != &twin()) lose(each, soon(0s, 2s));
+  }
   lose(head(), soon(100ms, 900ms));
   lose(twin(), soon(600ms, 1500ms));
   const ByteSpan both = soon(600ms, 900ms);
