@@ -17,3 +17,5 @@
 **Found by** a tester of the core.
 
 **Ended by a rule.** [Room is promised at submission](../recovery/room-is-promised.md), so this submission is now refused. The test is in `tests/sim/logs/promised_room_test.cpp`.
+
+**It came back through a new head.** On a busy host the case `output` once left the first recording 358 MiB of the 364 that it needs. A head opened with no limit, and took its writer's whole window of 32 MiB before the first directive came. Freezing a machine did not show that; restarting an agent did, with exactly 1,024 rounds of 32 KiB. Now a limit that is within a window, and is for other runs' sake, goes to every machine, also while the log is closed, and a head opens with it. To start every head with a limit would have made every failover wait for a directive. The case `restarts` tests it.

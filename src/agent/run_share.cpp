@@ -97,6 +97,7 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (directive.keep) counters_.keep(*directive.keep, *graph_);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
   for (const auto& [feed, end] : directive.feed_limits) logs_.limit(feed, end);
+  if (directive.room_to_leave) logs_.limit_new_heads(directive.feed_limits);
   for (const auto [log, epoch, shard] : directive.pressing_repairs) logs_.press_repair(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.unfit_repairs) logs_.repairer().undo(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.read_backs) logs_.read_back(log, {epoch, shard});

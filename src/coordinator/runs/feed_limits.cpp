@@ -177,7 +177,7 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
       limits.seconds_of_room = std::min(fewest / rate, limits.seconds_of_room.value_or(fewest / rate));
     const double rounds_to_trim = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, RoomAccount::kTrimLagS * rate});
     limits.are_near |= layout.is_feed && fewest < rounds_to_trim;
-    if (layout.tail.state != TailState::open) continue;
+    if (layout.tail.state != TailState::open && !plan.expects_more(log)) continue;
 
     const Round committed = run.progress().committed(log);
     const double lead = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, kLeastLeadS * plan.options.clock.rate});

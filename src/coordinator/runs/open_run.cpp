@@ -114,7 +114,14 @@ void OpenRun::share_room(const Plan& plan, const RunReports& reports, const Clai
   room_to_leave_ = account.left_by_the_rest();
   feed_limits_ = feed_limits(plan, *steering_, reports, account);
   limits_by_head_.clear();
-  for (const auto& [log, end] : feed_limits_.ends) limits_by_head_[plan.logs[log].tail.head()][log] = end;
+  for (const auto& [log, end] : feed_limits_.ends) {
+    const LogLayout& layout = plan.logs[log];
+    if (layout.tail.state == TailState::open) limits_by_head_[layout.tail.head()][log] = end;
+    // Any machine may be the next head, and would take its writer's whole window before it was told.
+    const bool is_near = end <= steering_->progress().committed(log) + kLogWindowBytes / layout.frame_bytes;
+    if (!is_near || !feed_limits_.for_others.contains(log)) continue;
+    for (MachineId id = 0; id < plan.machines.size(); ++id) limits_by_head_[id][log] = end;
+  }
   claims_ = claims_of(plan, *steering_, reports, claims_);
 }
 

@@ -359,8 +359,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.add_problem(Topic::logs,
                          plan.logs[log].title() + " has two copies of its three, since only two racks are up");
     }
-    status.logs.back().awaits_graph =
-        run.limits().ends.contains(log) && needs.logs[log].end >= run.limits().ends.at(log);
+    status.logs.back().awaits_graph = plan.logs[log].tail.state == TailState::open && run.limits().ends.contains(log) &&
+                                      needs.logs[log].end >= run.limits().ends.at(log);
     if (status.logs.back().awaits_graph)
       status.add_problem(Topic::logs,
                          plan.logs[log].title() +

@@ -7,11 +7,12 @@ That is refused, so the disks are larger for a moment.
 
 Right: all of that is acknowledged. Seen: `scan` takes the room that `sky` had claimed, and `sky` stands for good short
 of its retention, so it never trims. With --control `scan` has no last round, and is fed the same: then it gives way.
-In the case `output` it is the output of `scan` that has those 450 MiB.
+In the case `output` it is the output of `scan` that has those 450 MiB. So it is in the case `restarts`, where
+each agent is then restarted, and a new head must not take what the last one was refused.
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1600
-# Cases: output
+# Cases: output, restarts
 import os
 import shutil
 import subprocess
@@ -23,6 +24,7 @@ from support.lab.small_disks import submit_and_shrink
 
 FRAME = 32768
 IN_A_MIB = (1 << 20) // FRAME
+IS_OUTPUT = "output" in sys.argv or "restarts" in sys.argv
 
 if not os.environ.get("OWN_MOUNTS"):
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
@@ -57,16 +59,21 @@ with Lab() as lab:
         lab.graph.write_text(GRAPH.replace(f"frame = {F}", f"frame = {FRAME}") + "frame = 16\n")
         submit("sky", "--rate", 300, "--retain", 300 * IN_A_MIB)
         need(takes("sky", 1, 30), "sky takes nothing")
-        if "output" in sys.argv:
+        if IS_OUTPUT:
             lab.graph.write_text(GRAPH + f"frame = {FRAME}\n")
         refused = lab("submit", lab.graph, "--name", "scan", "--rounds", 450 * IN_A_MIB)
         assert refused.returncode == 2 and "together with run sky" in said(refused), said(refused)
         submit("scan", "--rate", 3000, *([] if "--control" in sys.argv else ["--rounds", 450 * IN_A_MIB]))
-        if "output" in sys.argv:
+        if IS_OUTPUT:
             feed(lab, bytes(F * (450 * IN_A_MIB - 100)), 0, "--run", "scan")
             until(lambda: shutil.disk_usage(disks[0]).free < 250 << 20, 10)
         else:
             takes("scan", 450, 5)
+        for machine in lab.machines if "restarts" in sys.argv else []:
+            lab.kill(machine)
+            lab.start(machine)
+            time.sleep(5)
+            print(f"after restarting {machine}, {[shutil.disk_usage(disk).free >> 20 for disk in disks]} MiB are free")
         sys.exit(int(not takes("sky", 400, 20)))
     finally:
         for name in list(lab.procs):
