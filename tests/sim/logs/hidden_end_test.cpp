@@ -13,7 +13,8 @@ TEST_F(AHiddenEnd, HasAllThatIsRetainedThoughStatusCountsLess) {
   status();  // From now on the counts are stored out of step with the trims.
   const Round before = log(kFeed).trimmed;
   ASSERT_TRUE(world.run_until([&] { return log(kFeed).trimmed > before; }, world.now() + 5s));
-  const Round trimmed = log(kFeed).trimmed;
+  const Round trimmed = log(kOutput).trimmed;  // The feed is kept from the checkpoint before that.
+  ASSERT_GE(trimmed, log(kFeed).trimmed);
   cut_all_power();
   cluster.add_machines(2);
   world.run_for(5s);
