@@ -55,8 +55,7 @@ TEST(Spellings, OfAScheduleAgree) {
            "\uFEFF2027-01-01 00:00:00 x 12 30 00 -63 30 00 Calibrator\r\n2027-01-01 00:00:59.5 idle\r\n",
            "Source,Dec (deg),RA (deg),Start (UTC),Intent\nx,-63.5,187.5,2027-01-01 00:00,calibrator\nidle,,,+60,\n",
            "time field ra dec intent\n+0 x 12h30m -63d30m calibrator\n+60 idle\n",
-           "Tonight\ntime_s,field,ra_j2000_deg,dec_deg,intent,notes\n+0,x,187.5,-63.5,calibrator,low; "
-           "windy\n+60,idle\n",
+           "Tonight\ntime_s,field,ra_j2000_deg,dec_deg,intent,notes\n+0,x,187.5,-63.5,calibrator,a; b\n+60,idle\n",
            "+0,x,12:30:00,-63°30'00\",calibrator\n+60,idle,,,\n",
        })
     EXPECT_EQ(schedule(text), plain) << text;
