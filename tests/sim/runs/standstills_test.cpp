@@ -35,8 +35,15 @@ struct AStandstill : SmallRun {
 TEST_F(AStandstill, OfCheckpointsIsAProblemWithItsMachine) {
   start_live();
   block(Lane::checkpoint);
-  world.run_for(8s);
-  EXPECT_THAT(status().problems, Not(Contains(HasSubstr("not moving"))));
+  // A cut that was on its way may yet become safe, once its keepers count as late. The standstill begins then.
+  Round safe = status().checkpoint;
+  for (Time moved_at = world.now(); world.now() < moved_at + 8s;) {
+    world.run_for(250ms);
+    const Status seen = status();
+    ASSERT_THAT(seen.problems, Not(Contains(HasSubstr("not moving"))));
+    if (std::exchange(safe, seen.checkpoint) != seen.checkpoint) moved_at = world.now();
+    ASSERT_LT(safe, 6 * kRate);  // None that was taken well after the lane was blocked.
+  }
   world.run_for(8s);
   const std::string machine = machine_named(cluster.plan().placement[0]);
   EXPECT_THAT(status().problems, Contains(AllOf(HasSubstr("checkpoints are not moving"), HasSubstr(machine))));
