@@ -52,10 +52,15 @@ TEST_F(AStandstill, OfCheckpointsIsAProblemWithItsMachine) {
 
 TEST_F(AStandstill, OfAFeedIsAProblemWithItsHead) {
   start_live();
+  // Frames must be on their way to the head as the lane is blocked. Later ones may be lost when the source hangs up.
+  world.weather().lane_delay[Lane::log] = 200ms;
+  world.run_for(1s);
   block(Lane::log);
-  world.run_for(30s + 14s);  // The source's frames take as long to reach the head.
-  const std::string head = machine_named(log(kFeed).tail.head());
-  EXPECT_THAT(status().problems, Contains(AllOf(HasSubstr("feed dish is not moving"), HasSubstr(head))));
+  for (const Duration time : {14s, 30s}) {
+    world.run_for(time);
+    const std::string head = machine_named(log(kFeed).tail.head());
+    EXPECT_THAT(status().problems, Contains(AllOf(HasSubstr("feed dish is not moving"), HasSubstr(head))));
+  }
   expect_clean_again();
 }
 
