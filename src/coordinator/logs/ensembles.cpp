@@ -92,13 +92,17 @@ bool Ensembles::outlasts_its_followers(const LogLayout& log, const Holding* head
   const auto answers = [&](const Member& member) {
     return plan_.is_present(member) && member.machine != head->laggard;
   };
-  return answers(ensemble.head()) && std::ranges::count_if(ensemble.members, answers) >= ensemble.code.w;
+  // A mirror's head serves readers from its own disk. To a coded one, that is one shard like another.
+  const bool leads = ensemble.code.is_mirror() ? answers(ensemble.head()) : plan_.is_present(ensemble.head());
+  return leads && std::ranges::count_if(ensemble.members, answers) >= ensemble.code.w;
 }
 
 bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, const Holding* head) const {
   const Tail& tail = log.tail;
   if (is_too_weak(log) && !can_open(log) && !reports_.calling_roll()) return true;
-  const MachineId laggard = head != nullptr ? head->laggard : kNoMachine;
+  MachineId laggard = head != nullptr ? head->laggard : kNoMachine;
+  // A seal would only give the same head a new epoch, which a successor does with no pause.
+  if (laggard == tail.head() && outlasts_its_followers(log, head)) laggard = kNoMachine;
   const auto serves = [&](const Member& member) {
     const MachineId id = member.machine;
     const bool is_bad_here = is_bad(log, id) || (id == tail.head() && !may_lead(log, id) && reports_.takes_work(id));

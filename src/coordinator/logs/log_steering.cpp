@@ -142,6 +142,7 @@ bool LogSteering::has_no_damage(LogId log, Rounds rounds) const {
 
 void LogSteering::name_successor(LogId log, MachineId laggard) {
   Tail& tail = plan_.logs[log].tail;
+  if (laggard == tail.head()) laggard = kNoMachine;  // It stays, and its disk begins the successor with no backlog.
   Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), laggard);
   if (ensemble.head() != tail.ensemble.head() || ensemble.includes(laggard))
     return void(tail.state = TailState::sealing);

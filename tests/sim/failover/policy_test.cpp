@@ -164,6 +164,19 @@ TEST_P(Policy, ASlowDiskLosesItsShardsWithNoPauseAndKeepsItsHeadAndNodes) {
   expect_on_schedule();
 }
 
+TEST_P(Policy, AHeadThatOutrunsItsOwnDiskGoesOnWithNoSeal) {
+  start();
+  const Epoch before = plan().logs[feed].tail.epoch;
+  computer(victim).drive().hang(Drive::Hang::writes);
+  run_for(1750ms);  // The backlog is full after 1.4 s, and is waited for 0.2 s.
+  computer(victim).drive().hang(Drive::Hang::nothing);
+  run_for(5s);
+  EXPECT_GT(plan().logs[feed].tail.epoch, before);
+  EXPECT_EQ(head(feed), victim);
+  EXPECT_FALSE(paused.contains(feed));
+  expect_on_schedule();
+}
+
 TEST_P(Policy, AVerySlowDiskLosesItsHeadTooAndStillNoNode) {
   start();
   computer(victim).sickness.disk_step = 400ms;
