@@ -68,3 +68,11 @@ and the scripts that poll `status` twenty times a second.
 **The live path under ASan.** `radio/tests/system/packets/receive_test.py` now also runs against the program as built with ASan and
 UBSan. A cluster replaces a process that dies, so the reports go to files, and any file fails the stage. Our first version would have missed
 undefined behaviour: beside ASan, gcc's UBSan ignores `log_path`. It now aborts, and ASan reports the abort.
+
+## The first runs
+
+The estimate of 22 to 24 minutes was not borne out. With one core for each reproduction, and the sanitizers' build and tests beside them, the scripts took about 20 minutes at a load of 150 to 220.
+`full_disks_test`, `machines_test` and `old_disks_test` then missed their deadlines for repair, which slows down when commits do. Low priority did not spare them.
+So scripts have two cores again until tests/costs.txt is filled from an idle host, and the other builds wait for them. That schedule has not been timed.
+
+Measured by stage, on a busy host, in core-minutes: clang-tidy 50, TSan 34, the fuzzers 44. The unit tests under ASan had taken over 20 minutes on 12 jobs when they were stopped, at 1,662 of 1,806.

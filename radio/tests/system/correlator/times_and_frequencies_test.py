@@ -78,6 +78,7 @@ class TimesAndFrequencies(Night):
             self.assertIn(powers.mean(axis=1).argmax(), (100, 101))
             self.assertAlmostEqual(powers[0].mean(), 0.5, delta=0.05)
         for name in "long", "guest":
+            tidelock("read", *self.where, "--run", name, "visibilities", "--follow")  # They end after the beam does.
             np.testing.assert_array_equal(self.read(name).times, self.read("dusk").times[2:3])
 
 
