@@ -63,7 +63,9 @@ class Nights(unittest.TestCase):
         for end in range(first, rounds - 1, 20):
             self.feed(begin, end)
             self.await_saved(begin := end)
-            if self.status()["checkpoint"] >= first:
+            status = self.status()
+            # Input is kept back to the record before the output's oldest round, which may be a stride earlier.
+            if status["inputs"][0]["first"] >= first or status["checkpoint"] >= first + 500:
                 break
         self.feed(begin, rounds - 1)
         self.feed(rounds - 1, rounds)
