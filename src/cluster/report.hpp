@@ -4,6 +4,7 @@
 
 #include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/stretch_store.hpp"
+#include "cluster/measured.hpp"
 #include "cluster/node_report.hpp"
 #include "cluster/plan_file.hpp"
 #include "cluster/receiver_report.hpp"
@@ -116,9 +117,10 @@ struct Report {
   RunId also_began = 0;              // Likewise, of those whose graph reached the disk and whose plan did not.
   ClusterId cluster = 0;             // That its disk belongs to, if any.
   std::vector<RunId> lacking_files;  // Closed runs of which it has lost some since they were last open.
+  Measured measured;
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
             unreachable, page, unix_ns, runs, saved, uncovered, output_ends, newest_seen, also_holds, also_began,
-            cluster, lacking_files, has_caught_up, outlived_etcd, echo_ms, slow_members)
+            cluster, lacking_files, has_caught_up, outlived_etcd, echo_ms, slow_members, measured)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }

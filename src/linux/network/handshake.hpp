@@ -18,7 +18,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint8_t kWireVersion = 13;
+inline constexpr std::uint8_t kWireVersion = 14;
 inline constexpr std::size_t kLaneCount = static_cast<std::size_t>(Lane::shared_log) + 1;
 
 struct Rejected : Malformed {
