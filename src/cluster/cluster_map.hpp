@@ -13,7 +13,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint32_t kRecordFormat = 7;
+inline constexpr std::uint32_t kRecordFormat = 8;
 // The oldest that is read, as it was last written. Its first encodings had the same number, and are refused.
 inline constexpr std::uint32_t kEarlierRecordFormat = 5;
 
@@ -30,6 +30,7 @@ enum class Phase : std::uint8_t {
   normal,
   suspended,   // A machine has seen more than etcd has. Nothing is served, acknowledged or deleted until `recover`.
   recovering,  // The plans on the disks are being taken into the records. Nothing is served yet.
+  paused,      // Every log has a final end. No agent serves, or writes anything, until `pause --undo`.
 };
 
 // The cluster's own record. Every change to any record swaps this one too, so a deposed coordinator can decide nothing.
@@ -58,9 +59,10 @@ struct ClusterRecord {
   std::vector<TakenOrder> orders;          // The latest, by ticket.
   std::map<MachineId, Measured> measured;  // As the last placement knew them.
   std::uint8_t wire_version = 0;           // Of the agents that may serve; 0 if it was stored before that was noted.
+  Sequence paused_at = 0;                  // The last time.
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
             given_up, members_from, doubts_heard_disks, last_order, id, is_established, owners, released, orders,
-            measured, wire_version)
+            measured, wire_version, paused_at)
   TL_EARLIER_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open,
                     stragglers, given_up, last_order, id, is_established, owners, released)
   void fill_in() { std::tie(format, doubts_heard_disks) = std::pair(kRecordFormat, !unheard.empty()); }

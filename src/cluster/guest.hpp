@@ -22,7 +22,8 @@ struct Guest {
   // How much earlier it begins, so that all its input has reached its outputs; see graph/late_start.hpp. In one that
   // was stored without this, each stage starts with its node.
   Round stage_lead = kForever;
-  TL_FIELDS(host, host_name, feeds, from, lead, start, rate, stage_lead)
+  RunId after = 0;  // The run whose orders it went on with.
+  TL_FIELDS(host, host_name, feeds, from, lead, start, rate, stage_lead, after)
   bool operator==(const Guest&) const = default;
 
   void check() const {

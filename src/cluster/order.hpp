@@ -22,6 +22,7 @@ enum class Verb : std::uint8_t {
   plan,     // A client that gets no answer from etcd asks for the run's plan, if there is one after `known`.
   confirm,  // The outputs of a run that was made from an archive have been found identical to the archive's.
   ticket,   // For the order that is to follow; see coordinator/runs/order_book.hpp.
+  pause,    // Unless the cluster has been paused since `known`.
 };
 
 // Those of a later coordinator are greater.

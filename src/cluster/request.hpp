@@ -45,7 +45,7 @@ struct Request {
     return verb == Verb::status || verb == Verb::list || verb == Verb::plan || verb == Verb::ticket ||
            (verb == Verb::open && !log);
   }
-  bool needs_ticket() const { return !only_reads() && verb != Verb::open; }
+  bool needs_ticket() const { return !only_reads() && verb != Verb::open && verb != Verb::pause; }
 };
 
 // For `links_of`. Links can be nine tenths of a status, so whoever asks again and again should do without.

@@ -10,7 +10,7 @@
 namespace tidelock {
 
 struct FolderLabel {
-  static constexpr std::uint32_t kFormat = 5;         // Of everything in the folder.
+  static constexpr std::uint32_t kFormat = 6;         // Of everything in the folder.
   static constexpr std::uint32_t kEarlierFormat = 3;  // The oldest that is read, if its plans can be.
   static constexpr const char* kPath = "label";
   std::uint32_t format = kFormat;
