@@ -40,7 +40,8 @@ def add_trial_options(command, name):
     command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
     command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--no-pinning")
     command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name, and with --remote have the faster machines send more of the antennas")
-    command.add_argument("--remote", action="store_true", help="send each antenna from another machine than the one that logs it")
+    command.add_argument("--fixed-senders", action="store_true", help="send each antenna from the machine that first logs it, wherever its head goes")
+    command.add_argument("--remote", action="store_true", help="likewise, but from another machine than that")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
 
 
@@ -58,7 +59,7 @@ def main():
     command.add_argument("--rate", default="max", help="of the antennas, in rounds/s")
     command.add_argument("--retain", type=int, default=100_000)
     command.add_argument("--victims", default=[], type=lambda text: list(map(int, text.split(","))), metavar="N,N,...",
-                         help="hosts that your launcher will strike: they send no antenna. "
+                         help="hosts that your launcher will strike: they are no fixed senders. "
                               "After a power cut, run the same command there again")
     command.add_argument("--victim-coordinates", action="store_true", help="the first of them, and not the first host")
     command.add_argument("--freeze", nargs="+", metavar=("NODE", "SECONDS"), help="stop that node for each of these times in turn")

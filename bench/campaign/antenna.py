@@ -2,7 +2,6 @@
 import collections
 import contextlib
 import fcntl
-import os
 import threading
 import time
 
@@ -31,16 +30,9 @@ class Antenna:
                 end = min(self.schedule.allowed(), sent + max(1, PIPE_BYTES // self.frame_bytes))
                 if end > sent:
                     self.unacked.append((sent, end, self.schedule.sampled_at(sent)))
-                    self.splice((end - sent) * self.frame_bytes)
+                    self.offset = noise.splice(self.pool_fd, self.feed.stdin.fileno(), self.offset, (end - sent) * self.frame_bytes)
                     sent = end
                 time.sleep(STEP_S)
-
-    def splice(self, count):
-        """The pipe borrows the pool's pages, so nothing is copied here."""
-        while count > 0:
-            moved = os.splice(self.pool_fd, self.feed.stdin.fileno(), min(count, noise.POOL_BYTES - self.offset), self.offset)
-            self.offset = (self.offset + moved) % noise.POOL_BYTES
-            count -= moved
 
     def listen(self):
         now = None

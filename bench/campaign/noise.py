@@ -3,6 +3,7 @@
 Each antenna goes round one pool of noise, from a place of its own. The pool is a prime number of words, so no antenna
 repeats a frame for eight million rounds, and a frame in the wrong round changes the output.
 """
+import os
 import random
 import statistics
 import tomllib
@@ -20,6 +21,15 @@ def pool(seed):
 
 def first_byte(feed):
     return 4 * random.Random(feed).randrange(POOL_WORDS)
+
+
+def splice(pool_fd: int, pipe: int, offset: int, count: int) -> int:
+    """Gives the offset that follows. The pipe borrows the pool's pages, so nothing is copied here."""
+    while count > 0:
+        moved = os.splice(pool_fd, pipe, min(count, POOL_BYTES - offset), offset)
+        offset = (offset + moved) % POOL_BYTES
+        count -= moved
+    return offset
 
 
 def frame_sizes(graph_text):

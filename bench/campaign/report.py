@@ -11,7 +11,7 @@ def rate(result):
     timeline = result["timeline"]
     rates = [(last - first) / (end - start) for (start, first), (end, last) in zip(timeline, timeline[1:])]
     (start, first), (end, last) = timeline[0], timeline[-1]
-    yield (f"{result['name']}: {len(result['senders'])} feeds on {len(result['machines'])} machines for {end - start:.0f} s: "
+    yield (f"{result['name']}: {len(result['status']['inputs'])} feeds on {len(result['machines'])} machines for {end - start:.0f} s: "
            f"{(last - first) / (end - start):.0f} rounds/s (by the second {spread(rates, '.0f')}), "
            f"slowest node {result['slowest_node_rate']:.0f}, longest gap {result['longest_gap_s']:.2f} s, {result['status']['rewinds']} rewinds")
     if result["rate"]:
@@ -56,7 +56,7 @@ def spending(result):
 
 
 def troubles(result):
-    at_home = [feed["name"] for feed in result["status"]["inputs"] if feed["machines"][:1] == [f"m{result['senders'][feed['name']]}"]]
+    at_home = [feed["name"] for feed in result["status"]["inputs"] if feed["machines"][:1] == [f"m{result['senders'].get(feed['name'])}"]]
     if at_home and result["remote"]:
         yield f"  FLATTERED: by the end, {len(at_home)} feeds were sent from the machine that took them in"
     yield from (f"  problem: {problem}" for problem in result["status"]["problems"][:3])

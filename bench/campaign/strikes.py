@@ -1,6 +1,7 @@
 """What each fault cost a trial. The launcher inflicts them, and notes when."""
 import bisect
 import json
+import math
 import statistics
 
 WINDOW_S = 0.5
@@ -33,7 +34,7 @@ def run(options):
         done = [f"{event['unix_ms'] / 1000 - began:.2f} {event['text']}" for event in result["events"]
                 if began - 1 < event["unix_ms"] / 1000 < ended and event["kind"] in ("failure", "recovery")]
         print(f"{name:26} {gap:5.2f} {max(slow, default=began) - began:10.1f} {max(behind, default=began) - began:12.1f} "
-              f"{max(gap for gap, _ in acks):8.2f} {max(wait for _, wait in acks):9.2f}  {'; '.join(done)}")
+              f"{max((gap for gap, _ in acks), default=math.nan):8.2f} {max((wait for _, wait in acks), default=math.nan):9.2f}  {'; '.join(done)}")
 
 
 def steps(first, end, step=0.02):

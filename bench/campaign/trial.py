@@ -2,16 +2,20 @@
 import contextlib
 import json
 import os
+import re
+import shlex
 import socket
 import subprocess
+import sys
 import threading
 import time
 
 import noise
 import pacing
 import report
+import source
 import usage
-from antenna import Antenna
+from antenna import STEP_S, Antenna
 from host import PATIENCE_S, Host, sleep_until
 from reader import Reader
 
@@ -49,6 +53,11 @@ class Schedule:
             while True:
                 self.read = max(self.read, int(news.recv(32)))
 
+    def tell_sources(self, pace: source.Pace) -> None:
+        while time.time() < self.end:
+            pace.allow(self.allowed())
+            time.sleep(STEP_S)
+
 
 class Trial(Host):
     def __init__(self, options):
@@ -56,6 +65,7 @@ class Trial(Host):
         self.graph = options.graph.read_text()
         self.feeds, self.outputs = noise.frame_sizes(self.graph)
         self.has_many_links = self.graph.count("[[link]]") > MANY_LINKS
+        self.has_fixed_senders = options.fixed_senders or options.remote
 
     def tidelock(self, *words):
         return [self.options.tidelock, *map(str, words), "--etcd", self.etcd, "--key", self.options.key]
@@ -66,7 +76,17 @@ class Trial(Host):
 
     def start_agent(self, *options):
         return self.start("agent", self.tidelock("agent", "--name", f"m{self.me}", "--dir", self.dir / "agent", *options,
-                                                 "--listen", f"0.0.0.0:{self.port(self.me, 0)}", "--advertise", self.hosts[self.me]))
+                                                 "--listen", f"0.0.0.0:{self.port(self.me, 0)}", "--advertise", self.hosts[self.me]),
+                          env=os.environ | {"CAMPAIGN_DIR": str(self.dir)})
+
+    def write_graph_with_sources(self):
+        def with_source(node):
+            printer = shlex.join([sys.executable, os.path.abspath(source.__file__)])
+            command = f'{printer} "$CAMPAIGN_DIR/{{run}}" {{node}} {self.feeds[node[1]]} {{from}} | tidelock feed --from {{from}} >/dev/null'
+            return f"{node[0]}\nsource = {json.dumps(command)}"
+        path = self.dir / "graph.toml"
+        path.write_text(re.sub(r'name = "(.*)"\nstage = "input"', with_source, self.graph))
+        return path
 
     def declared(self):
         if not self.options.declare:
@@ -79,6 +99,7 @@ class Trial(Host):
         return {each: sum(measured[each - 1]) if measured else 1 for each in self.machines if each not in self.options.victims}
 
     def start_own_agent(self):
+        (self.dir / source.POOL_FILE).write_bytes(noise.pool(self.options.seed))
         if self.options.victim_coordinates:  # The first to come does, and the others succeed it in the order of their coming.
             time.sleep(0.4 * [*self.options.victims, self.me].index(self.me))
         return self.start_agent(*self.options.agent.split(), *self.declared())
@@ -88,12 +109,13 @@ class Trial(Host):
         self.wait_for("over", patience_s=600)
 
     def send_antennas(self, run, agent, **patience):
-        pool_fd = os.memfd_create("noise")
-        os.write(pool_fd, noise.pool(self.options.seed))
+        pool_fd = os.open(self.dir / source.POOL_FILE, os.O_RDONLY)
         orders = self.wait_for(f"{run}/start", **patience)
         schedule = Schedule(self.options, orders["rate"], orders["at"])
         if not schedule.rate:
             threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()
+        if not self.has_fixed_senders:
+            threading.Thread(target=schedule.tell_sources, args=[source.Pace(self.dir / run)], daemon=True).start()
         antennas = [Antenna(self.start("feed", self.tidelock("feed", name), stdin=subprocess.PIPE, stdout=subprocess.PIPE),
                             name, self.feeds[name], pool_fd, schedule)
                     for name, sender in orders["senders"].items() if sender == self.me]
@@ -128,10 +150,11 @@ class Trial(Host):
     def observe(self, run, rate, on_end=lambda: None):
         """Gives the figures, and the reader that got least."""
         agents = len(self.hosts) - self.options.victim_coordinates
-        subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", agents, "--rate", rate,
+        graph = self.options.graph if self.has_fixed_senders else self.write_graph_with_sources()
+        subprocess.run(self.tidelock("submit", graph, "--name", run, "--machines", agents, "--rate", rate,
                                      "--retain", self.options.retain, "--wait", PATIENCE_S, *self.options.submit.split()), check=True)
         status = self.status()
-        senders = choose_senders(status, self.bandwidths(), self.options.remote)
+        senders = choose_senders(status, self.bandwidths(), self.options.remote) if self.has_fixed_senders else {}
         schedule = Schedule(self.options, rate, time.time() + 1.1 + 2 * self.pause_s)
         freezes = pacing.plan_freezes(self.options, status, schedule)
         self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders, "freezes": freezes})
