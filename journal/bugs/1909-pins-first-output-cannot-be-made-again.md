@@ -15,3 +15,5 @@
 **Found by** a tester of the core.
 
 **The rest.** Input is now trimmed only up to the kept checkpoint before the oldest retained output ([why, and where not](../recovery/room-is-promised.md#input-is-kept-for-the-oldest-output)). The test is `RetainedOutput`, in `tests/sim/logs/promised_room_test.cpp`.
+
+**One failure of the test, in seven, was never traced,** and its output was not kept. It has since passed 58 times in 58, and 40 in 40 with slow boots, frozen agents and the pinned bytes compared.

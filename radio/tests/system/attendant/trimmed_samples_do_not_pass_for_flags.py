@@ -20,8 +20,11 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     need(until(lambda: all("listening" in (c.root / f"r{i}.log").read_text() for i in range(5))), "receive did not start"); began = time.time()
     for n in range(END):
         time.sleep(max(0, began + n / RATE - time.time()))
-        if CUT - RATE // 2 < n < CUT and not (retain or is_trimmed):  # Slowly, or a graph that is behind might race to the cut with no checkpoint to trim to.
-            is_trimmed = until(lambda: feed_status(c, "ant4").get("first", 0) > CUT - RATE // 2, .1); began = time.time() - n / RATE
+        # A node that races takes no checkpoint to trim to. So each is led to one: the control node too, which is half a second ahead,
+        # and though a receiver holds a second back until the stream pauses.
+        if CUT - RATE <= n < CUT and n % 4 == 0 and not (retain or is_trimmed):
+            need(until(lambda: (x := c.status()) and all(node["round"] >= n for node in x["nodes"])), "not computed")
+            is_trimmed = until(lambda: feed_status(c, "ant4").get("first", 0) > CUT - RATE // 2, .3); began = time.time() - n / RATE
         if n == CUT:
             need(until(lambda: all(feed_status(c, f"ant{i}")["acked"] == CUT for i in (2, 3, 4))), "not logged")
             for i in (2, 3, 4): c.sig(f"r{i}", signal.SIGSTOP)
