@@ -37,20 +37,19 @@ void ReceiverService::tick() {
   if (is_shutting_down_ && !is_busy) loop_.stop();
 }
 
-// Says whether it has a job. One stream's trouble must not end the others.
+// Says whether it has a job.
 bool ReceiverService::tend(StreamId id, Stream& stream) {
   const std::filesystem::path memory = places_.memory(id);
+  const std::string shelving = attempt([&] { stream.shelver.tick(); });
   bool has_job = true;
-  std::string trouble;
-  try {
+  std::string trouble = attempt([&] {
     const JobFile job = JobFile::parse(read_text(memory / JobFile::kName).value_or(""));
     has_job = !job.feeds.empty();
     const bool may_run = has_job && !is_shutting_down_ && inode_of(memory) == stream.folder;
-    stream.shelver.tick();
     stream.receiver.tick(may_run ? &job : nullptr, stream.shelver.ring());
-    trouble = stream.receiver.trouble().empty() ? stream.shelver.trouble() : stream.receiver.trouble();
-  } catch (const Failure& error) {
-    trouble = error.what();
+  });
+  for (const std::string& other : {stream.receiver.trouble(), shelving, stream.shelver.trouble()}) {
+    if (trouble.empty()) trouble = other;
   }
   if (trouble != stream.told_trouble && write_text(memory / kTroubleFile, trouble)) {
     stream.told_trouble = trouble;

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "linux/disk/folder.hpp"
-#include "linux/streams/old_spools.hpp"
+#include "linux/disk/listing.hpp"
 
 namespace tidelock {
 namespace {
@@ -13,11 +13,12 @@ namespace fs = std::filesystem;
 constexpr Duration kPeriod = 50ms;
 constexpr Duration kSavingPeriod = 5s;  // For a bookmark that has only moved on.
 constexpr std::size_t kReaders = 4;
-constexpr std::uint64_t kRoomStep = 256 * kMiB;
+constexpr std::uint64_t kRoomStep = 32 * kMiB;  // A smaller change is not worth a write to the disk.
 
-bool save_texts(const fs::path& path, const std::vector<std::pair<std::string, std::string>>& texts) {
+bool save_texts(const fs::path& machine_folder, const fs::path& path,
+                const std::vector<std::pair<std::string, std::string>>& texts) {
   try {
-    if (!fs::exists(path.parent_path().parent_path())) return false;
+    if (!fs::exists(machine_folder)) return false;
     Folder folder(path);
     return std::ranges::all_of(texts, [&](const auto& each) {
       const auto& [name, text] = each;
@@ -39,16 +40,27 @@ FolderStreams::FolderStreams(Loop& loop, fs::path machine_folder)
       folder_(std::move(machine_folder)),
       readers_(loop, "stream-read", kReaders),
       writer_(std::in_place, loop, "stream-write", 1) {
-  take_in_spools(folder_);
-  if (!fs::exists(folder_ / kStreamsFolder)) return;
+  std::vector<OldSpool> unmoved;
+  for (const OldSpool& spool : find_spools(folder_)) {
+    if (!unmoved.empty() || !move_spool(spool, folder_ / kStreamsFolder / fmt::format("{:016x}", spool.stream)))
+      unmoved.push_back(spool);
+  }
+  if (unmoved.empty() && !fs::exists(folder_ / kStreamsFolder)) return;
   for (const StreamId id : streams_in(places().memory())) {
     Stream& stream = change(id, 0s);
     stream.job = JobFile::parse(read_text(places_->memory(id) / JobFile::kName).value_or(""));
     const auto marks = BookmarkFile::parse(read_text(places_->memory(id) / BookmarkFile::kName).value_or(""));
     stream.marks = marks.value_or(BookmarkFile{});
     stream.needed = stream.marks.needed();
-    stream.reader.emplace(loop_, readers_, places_->memory(id), places_->disk(id)).tick();
-    stream.has_damaged_marks = !marks && !look(id).held.empty();
+    open_reader(id, stream);
+    const StreamState state = stream.reader->look(false, stream.needed);
+    stream.has_damaged_marks = !marks && (!state.held.empty() || !state.trouble.empty());
+  }
+  for (const OldSpool& spool : unmoved) {
+    Stream& stream = change(spool.stream, 0s);
+    if (stream.marks.bookmarks.empty()) mark(spool.stream, spool.bookmark);
+    stream.spool = spool;
+    open_reader(spool.stream, stream);
   }
 }
 
@@ -56,8 +68,9 @@ FolderStreams::~FolderStreams() {
   writer_.reset();
   for (auto& [id, stream] : streams_) {
     if (!places_ || places_->has_lost_its_disk()) return;
+    if (stream.spool) continue;
     if (!stream.is_told) tell(id, stream);
-    if (stream.save_at != kNever || stream.is_saving) save_texts(places_->disk(id), texts_of(stream));
+    if (stream.save_at != kNever || stream.is_saving) save_texts(folder_, places_->disk(id), texts_of(stream));
   }
 }
 
@@ -86,6 +99,7 @@ std::vector<StreamId> FolderStreams::list() {
 FolderStreams::Stream& FolderStreams::change(StreamId id, Duration saved_within) {
   if (!ticker_) ticker_.emplace(loop_, kPeriod, [this] { tick(); });
   Stream& stream = streams_[id];
+  if (stream.is_spent) *stream.is_spent = false;
   stream.is_told = false;
   stream.save_at = std::min(stream.save_at, loop_.now() + saved_within);
   return stream;
@@ -138,7 +152,8 @@ StreamState FolderStreams::look(StreamId id) {
   Stream& stream = found->second;
   if (!stream.reader) return {.reception = Reception::absent, .trouble = trouble_};
   // Until the service has been told of a closing, it may yet start a receiver.
-  return stream.reader->look(!stream.job.feeds.empty() || stream.save_at <= loop_.now(), stream.needed);
+  const bool is_open = !stream.job.feeds.empty() || (!stream.spool && stream.save_at <= loop_.now());
+  return stream.reader->look(is_open, stream.needed);
 }
 
 void FolderStreams::read(StreamId id, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {
@@ -155,32 +170,67 @@ FolderStreams::Texts FolderStreams::texts_of(const Stream& stream) {
 }
 
 void FolderStreams::tick() {
-  try {
-    places();
+  std::string trouble = attempt([&] { places(); });
+  if (trouble.empty()) {
     tell_room();
     for (auto& [id, stream] : streams_) {
-      if (!stream.is_told) tell(id, stream);
-      if (!stream.reader) stream.reader.emplace(loop_, readers_, places_->memory(id), places_->disk(id));
-      stream.reader->tick();
-      if (stream.is_saving) continue;
-      const bool is_spent = stream.job.feeds.empty() && stream.marks.bookmarks.empty() && !stream.has_damaged_marks;
-      if (is_spent && look(id).reception == Reception::closed) {
-        remove(id, stream);
-      } else if (stream.save_at <= loop_.now()) {
-        save(id, stream);
-      }
+      const std::string failure = attempt([this, id = id, &stream = stream] { tend(id, stream); });
+      if (trouble.empty()) trouble = failure;
     }
     if (streams_.empty()) ticker_.reset();
-    if (!streams_.empty()) on_tick();
-    trouble_.clear();
-  } catch (const std::runtime_error& error) {
-    if (std::exchange(trouble_, error.what()) != error.what()) spdlog::error("{}", trouble_);
+    const std::string failure = streams_.empty() ? "" : attempt(on_tick);
+    if (trouble.empty()) trouble = failure;
+  }
+  if (std::exchange(trouble_, trouble) != trouble && !trouble.empty()) spdlog::error("{}", trouble);
+}
+
+void FolderStreams::tend(StreamId id, Stream& stream) {
+  if (stream.spool && stream.save_at <= loop_.now()) move_in(id, stream);
+  if (!stream.is_told && !stream.spool) tell(id, stream);
+  if (!stream.reader) open_reader(id, stream);
+  stream.reader->tick();
+  if (stream.is_saving || stream.spool) return;
+  const bool is_spent = stream.job.feeds.empty() && stream.marks.bookmarks.empty() && !stream.has_damaged_marks;
+  if (is_spent && look(id).reception == Reception::closed) {
+    remove(id, stream);
+  } else if (stream.save_at <= loop_.now()) {
+    save(id, stream);
   }
 }
 
+void FolderStreams::open_reader(StreamId id, Stream& stream) {
+  auto shelf = stream.spool ? std::make_shared<StreamShelf>(stream.spool->folder, stream.spool->prefix)
+                            : std::make_shared<StreamShelf>(places_->disk(id));
+  stream.reader.emplace(loop_, readers_, places_->memory(id), std::move(shelf));
+}
+
+// Not while a piece is being read there, and not the last command's before the others'.
+void FolderStreams::move_in(StreamId id, Stream& stream) {
+  const bool is_early = !stream.spool->bookmark.wanted.empty() && std::ranges::any_of(streams_, [](const auto& each) {
+    return each.second.spool && each.second.spool->bookmark.wanted.empty();
+  });
+  if (is_early || (stream.reader && stream.reader->is_reading())) return;
+  stream.save_at = loop_.now() + kFullDiskRetry;
+  if (!move_spool(*stream.spool, places_->disk(id))) return;
+  stream.spool.reset();
+  stream.reader.reset();
+}
+
 void FolderStreams::tell_room() {
-  if (!room_bytes_ || room_bytes_ == told_room_bytes_) return;
-  if (write_text(places_->memory() / kRoomFile, std::to_string(*room_bytes_))) told_room_bytes_ = room_bytes_;
+  if (!room_bytes_) return;
+  const std::string text = std::to_string(*room_bytes_);
+  if (room_bytes_ != told_room_bytes_ && write_text(places_->memory() / kRoomFile, text))
+    told_room_bytes_ = room_bytes_;
+  const std::uint64_t saved = saved_room_bytes_.value_or(0);
+  if (saved_room_bytes_ && std::max(saved, *room_bytes_) - std::min(saved, *room_bytes_) < kRoomStep) return;
+  saved_room_bytes_ = room_bytes_;
+  writer_->submit(
+      [this, path = places_->disk(), text] {
+        return save_texts(folder_, path, {{kRoomFile, text}});
+      },
+      [this](bool is_saved) {
+        if (!is_saved) loop_.after(kFullDiskRetry, life_.guard([this] { saved_room_bytes_.reset(); }));
+      });
 }
 
 void FolderStreams::tell(StreamId id, Stream& stream) {
@@ -193,10 +243,8 @@ void FolderStreams::tell(StreamId id, Stream& stream) {
 void FolderStreams::save(StreamId id, Stream& stream) {
   stream.is_saving = true;
   stream.save_at = kNever;
-  // Coarsely, so that it seldom has to be written.
-  const auto room = room_bytes_ ? Texts{{kRoomFile, std::to_string(*room_bytes_ - *room_bytes_ % kRoomStep)}} : Texts();
-  const auto work = [path = places_->disk(id), texts = texts_of(stream), room] {
-    return save_texts(path, texts) && save_texts(path.parent_path(), room);
+  const auto work = [this, path = places_->disk(id), texts = texts_of(stream)] {
+    return save_texts(folder_, path, texts);
   };
   writer_->submit(work, [this, &stream](bool is_saved) {
     stream.is_saving = false;
@@ -204,22 +252,26 @@ void FolderStreams::save(StreamId id, Stream& stream) {
   });
 }
 
-// The disk's goes first, or the memory's could be filled from that again. It may be wanted again meanwhile.
+// The disk's goes first, or the memory's could be filled from that again. It may be wanted again meanwhile, and then
+// has new samples in both. Those are in no list that was made while it was still spent.
 void FolderStreams::remove(StreamId id, Stream& stream) {
   stream.is_saving = true;
-  const auto work = [path = places_->disk(id)] {
-    std::error_code error;
-    fs::remove_all(path, error);
-    return !error;
+  stream.is_spent = std::make_shared<std::atomic<bool>>(true);
+  const auto work = [path = places_->disk(id), is_spent = stream.is_spent] {
+    return attempt([&] {
+      for (const fs::directory_entry& entry : list_entries(path)) {
+        if (*is_spent) fs::remove_all(entry.path());
+      }
+      if (*is_spent) fs::remove(path);
+    });
   };
-  writer_->submit(work, [this, id, &stream](bool is_removed) {
+  writer_->submit(work, [this, id, &stream](const std::string& failure) {
     stream.is_saving = false;
-    if (!is_removed || !places_) return;
+    const bool is_spent = *std::exchange(stream.is_spent, nullptr);
+    if (!is_spent || !failure.empty() || !places_) return;
     std::error_code ignored;
     fs::remove_all(places_->memory(id), ignored);
-    stream.reader.reset();
-    stream.is_told = false;
-    if (stream.job.feeds.empty() && stream.marks.bookmarks.empty()) streams_.erase(id);
+    streams_.erase(id);
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "linux/streams/old_spools.hpp"
 #include "linux/streams/stream_places.hpp"
 #include "linux/streams/stream_reader.hpp"
 #include "linux/streams/stream_texts.hpp"
@@ -37,13 +38,18 @@ class FolderStreams final : public Streams {
     bool has_damaged_marks = false;  // Nothing is deleted until one is set again.
     ByteSet needed;
     std::optional<StreamReader> reader;
-    bool is_told = true;     // The files in memory are up to date.
-    Time save_at = kNever;   // Those on the disk.
-    bool is_saving = false;  // Or being removed.
+    bool is_told = true;                          // The files in memory are up to date.
+    Time save_at = kNever;                        // Those on the disk.
+    bool is_saving = false;                       // Or being removed.
+    std::shared_ptr<std::atomic<bool>> is_spent;  // While it is being removed. Any change clears it.
+    std::optional<OldSpool> spool;                // Its samples are read there, until the disk has room to move them.
   };
   using Texts = std::vector<std::pair<std::string, std::string>>;
 
   Stream& change(StreamId id, Duration saved_within);
+  void tend(StreamId id, Stream& stream);
+  void open_reader(StreamId id, Stream& stream);
+  void move_in(StreamId id, Stream& stream);
   void tell(StreamId id, Stream& stream);
   void save(StreamId id, Stream& stream);
   void remove(StreamId id, Stream& stream);
@@ -58,8 +64,10 @@ class FolderStreams final : public Streams {
   std::map<StreamId, Stream> streams_;
   std::optional<std::uint64_t> room_bytes_;
   std::optional<std::uint64_t> told_room_bytes_;
+  std::optional<std::uint64_t> saved_room_bytes_;
   std::optional<Ticker> ticker_;
   std::string trouble_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

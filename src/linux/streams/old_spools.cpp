@@ -16,50 +16,63 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// One renaming makes it a stream, so a crash leaves either that or a spool.
-void make_stream(const fs::path& pieces, Bookmark bookmark, bool is_wanted, const fs::path& machine_folder) {
-  StreamShelf shelf(pieces);
-  shelf.list();
-  is_wanted ? void(bookmark.wanted = {shelf.bytes().next(0), shelf.bytes().end()})
-            : void(bookmark.kept = shelf.bytes());
-  const std::string text = BookmarkFile{{bookmark}}.text();
-  if (Folder(pieces).replace(BookmarkFile::kName, {Buffer(text)}) != DiskResult::ok)
-    throw Failure(fmt::format("cannot take in the spool {}; make some room", pieces.string()));
-  const Folder streams(machine_folder / kStreamsFolder);
-  fs::rename(pieces, streams.path() / fmt::format("{:016x}", name_of_stream(pieces.filename().string() + text)));
-  streams.sync_file_system();
+// A piece is named MEANING-FIRST-END-SERIAL. The meaning is a hash of the receiver's options. Only the last command's
+// samples are logged, as the spool's own release had it, since an earlier one may have heard the wrong station.
+void find_in(const fs::path& folder, RunId run, std::vector<OldSpool>& found) {
+  std::map<std::string, std::uint64_t> last_serials;
+  std::uint64_t last = 0;
+  for (const fs::directory_entry& entry : list_entries(folder)) {
+    const std::string name = entry.path().filename();
+    if (std::ranges::count(name, '-') != 3) continue;
+    std::uint64_t& serial = last_serials[name.substr(0, name.find('-') + 1)];
+    serial = std::max<std::uint64_t>(serial, std::strtoull(&name[name.rfind('-') + 1], nullptr, 10));
+    last = std::max(last, serial);
+  }
+  const std::string name = folder.filename();
+  for (const auto& [prefix, serial] : last_serials) {
+    StreamShelf shelf(folder, prefix);
+    shelf.list();
+    const ByteSet bytes = shelf.bytes();
+    Bookmark bookmark{run, static_cast<LogId>(std::strtoul(name.c_str(), nullptr, 10))};
+    if (serial == last && !bytes.empty()) bookmark.wanted = {bytes.next(0), bytes.end()};
+    if (serial != last) bookmark.kept = bytes;
+    found.push_back({folder, prefix, name_of_stream(fmt::format("{} {} {}", run, name, prefix)), bookmark});
+  }
 }
 
 }  // namespace
 
-// A piece is named MEANING-FIRST-END-SERIAL. The meaning is a hash of the receiver's options.
-void take_in_spool(const fs::path& spool, RunId run, LogId feed, const fs::path& machine_folder) {
-  std::map<std::string, std::vector<std::string>> names;
-  std::pair<std::uint64_t, std::string> newest;
-  for (const fs::directory_entry& entry : list_entries(spool)) {
-    const std::string name = entry.path().filename();
-    if (std::ranges::count(name, '-') != 3) continue;
-    const std::string meaning = name.substr(0, name.find('-'));
-    names[meaning].push_back(name);
-    newest = std::max(newest, {std::strtoull(&name[name.rfind('-') + 1], nullptr, 10), meaning});
-  }
-  for (const auto& [meaning, files] : names) {
-    if (meaning == newest.second) continue;
-    fs::create_directory(spool / meaning);
-    for (const std::string& name : files) fs::rename(spool / name, spool / meaning / name);
-  }
-  for (const fs::directory_entry& entry : list_entries(spool)) {
-    if (entry.is_directory()) make_stream(entry.path(), {run, feed}, false, machine_folder);
-  }
-  names.empty() ? void(fs::remove_all(spool)) : make_stream(spool, {run, feed}, true, machine_folder);
-}
-
-void take_in_spools(const fs::path& machine_folder) {
+std::vector<OldSpool> find_spools(const fs::path& machine_folder) {
+  std::vector<OldSpool> found;
   for (const RunId run : streams_in(machine_folder / kRunsFolder)) {
     for (const fs::directory_entry& entry : list_entries(machine_folder / run_folder(run) / "spools")) {
-      const auto feed = static_cast<LogId>(std::strtoul(entry.path().filename().c_str(), nullptr, 10));
-      if (entry.is_directory()) take_in_spool(entry.path(), run, feed, machine_folder);
+      if (entry.is_directory()) find_in(entry.path(), run, found);
     }
+  }
+  // After a crash, an earlier command must not be left to pass for the last.
+  std::ranges::stable_partition(found, [](const OldSpool& spool) { return spool.bookmark.wanted.empty(); });
+  return found;
+}
+
+bool move_spool(const OldSpool& spool, const fs::path& to) {
+  try {
+    Folder stream(to);
+    if (!fs::exists(to / BookmarkFile::kName) &&
+        stream.replace(BookmarkFile::kName, {Buffer(BookmarkFile{{spool.bookmark}}.text())}) != DiskResult::ok)
+      return false;
+    std::vector<fs::path> pieces;
+    for (const fs::directory_entry& entry : list_entries(spool.folder)) {
+      if (entry.path().filename().string().starts_with(spool.prefix)) pieces.push_back(entry.path());
+    }
+    for (const fs::path& piece : pieces) {
+      if (link(piece.c_str(), (to / piece.filename()).c_str()) < 0 && errno != EEXIST) return false;
+    }
+    stream.sync_file_system();
+    for (const fs::path& piece : pieces) unlink(piece.c_str());
+    rmdir(spool.folder.c_str());
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
   }
 }
 

@@ -7,10 +7,17 @@
 
 namespace tidelock {
 
-// Makes each spool of a machine a closed stream, with a bookmark for its feed. Throws Failure.
-void take_in_spools(const std::filesystem::path& machine_folder);
-// The same for one, wherever it lies on that file system. What an earlier command had left in it is only kept.
-void take_in_spool(const std::filesystem::path& spool, RunId run, LogId feed,
-                   const std::filesystem::path& machine_folder);
+// What one command left in a spool. It becomes a closed stream, with a bookmark for its feed.
+struct OldSpool {
+  std::filesystem::path folder;
+  std::string prefix;  // Of its pieces' names.
+  StreamId stream = 0;
+  Bookmark bookmark;
+};
+
+// In the order in which they are to be moved. It writes nothing, and throws Failure.
+std::vector<OldSpool> find_spools(const std::filesystem::path& machine_folder);
+// Moves the pieces to the stream's folder. If it fails, as on a full disk, they are all still in the spool.
+[[nodiscard]] bool move_spool(const OldSpool& spool, const std::filesystem::path& to);
 
 }  // namespace tidelock

@@ -38,6 +38,7 @@ struct SampleRing::Header {
   std::atomic<int> pid;
   std::atomic<bool> is_hearing;
   std::atomic<Duration> hold;
+  std::atomic<bool> awaits_disk;
 };
 
 struct SampleRing::Entry {
@@ -89,6 +90,8 @@ SampleRing::Pulse SampleRing::pulse() const {
 
 std::uint64_t SampleRing::first() const { return header_->first; }
 std::uint64_t SampleRing::shelved_end() const { return header_->shelved_end; }
+bool SampleRing::awaits_disk() const { return header_->awaits_disk; }
+void SampleRing::set_awaits_disk(bool awaits) { header_->awaits_disk = awaits; }
 std::uint64_t SampleRing::dropped_bytes() const { return header_->dropped_bytes; }
 void SampleRing::count_dropped(std::uint64_t bytes) { header_->dropped_bytes += bytes; }
 

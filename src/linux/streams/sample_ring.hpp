@@ -42,12 +42,14 @@ class SampleRing {
   std::vector<Stretch> stretches() const;  // Oldest first. The last may still grow.
   std::uint64_t first() const;             // The number of the oldest.
   std::uint64_t shelved_end() const;       // No stretch from this number on has left for the disk.
+  bool awaits_disk() const;                // Some have left, and are still being written.
   std::uint64_t dropped_bytes() const;
   std::vector<SampleSpan> copy(const ByteSet& wanted) const;  // What it has of those, in order.
 
   // For the service.
   bool is_nearly_full(std::span<const Stretch> kept) const;
   void release_before(std::uint64_t number, bool any_is_shelved);
+  void set_awaits_disk(bool awaits);
   void shed_memory();  // If it is empty and has no writer.
   void count_dropped(std::uint64_t bytes);
 

@@ -1,6 +1,7 @@
 #include "linux/streams/shelf.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <sstream>
@@ -16,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kDigits = 8;
+constexpr std::string_view kDamaged = ".damaged";
 constexpr std::size_t kPiecesInMemory = 3;
 constexpr std::uint64_t kMarginBytes = 256 * kMiB;
 
@@ -33,7 +35,7 @@ std::size_t index_size_in(const Buffer& file) {
   return size;
 }
 
-// Only a piece with gaps has to be opened for that. Nothing if it is damaged.
+// Only a piece with gaps has to be opened for that. Its name bears the index out. Nothing if it is damaged.
 ByteSet index_of(const Folder& folder, const std::string& name) {
   ByteSet whole;
   ByteSpan span;
@@ -42,7 +44,9 @@ ByteSet index_of(const Folder& folder, const std::string& name) {
   if (name == name_for(whole)) return whole;
   const Buffer index = folder.read(name, 2 * kDigits, index_size_in(folder.read(name, 0, 2 * kDigits)));
   try {
-    return decode<ByteSet>(index);
+    const auto bytes = decode<ByteSet>(index);
+    const bool is_of_a_spool = name.find(fmt::format("-{}-{}-", bytes.next(0), bytes.end())) != std::string::npos;
+    return name == name_for(bytes) || is_of_a_spool ? bytes : ByteSet();
   } catch (const std::runtime_error&) {
     return {};
   }
@@ -107,13 +111,41 @@ void StreamShelf::list() {
   Pieces gone = pieces_if([](const ByteSet&) { return true; });
   Pieces found;
   std::optional<Folder> folder;
-  for (const fs::directory_entry& entry : list_entries(folder_)) {
+  const std::vector<fs::directory_entry> entries = list_entries(folder_);
+  damaged_.clear();
+  for (const fs::directory_entry& entry : entries) {
     const std::string name = entry.path().filename();
+    if (!name.starts_with(prefix_)) continue;
+    if (name.ends_with(kDamaged)) damaged_.insert(name.substr(0, name.size() - kDamaged.size()));
     if (!is_piece(name) || gone.erase(name) > 0) continue;
     if (!folder) folder.emplace(folder_);
-    if (ByteSet bytes = index_of(*folder, name); !bytes.empty()) found[name] = std::move(bytes);
+    if (ByteSet bytes = index_of(*folder, name); !bytes.empty()) {
+      found[name] = std::move(bytes);
+    } else {
+      set_aside(name);
+    }
   }
   change(found, gone);
+  describe_damage();
+}
+
+// A piece that has gone was spent.
+void StreamShelf::set_aside(const std::string& name) {
+  const std::string path = folder_ / name;
+  if (rename(path.c_str(), (path + std::string(kDamaged)).c_str()) == 0) {
+    spdlog::error("the file {} of a receiver's samples is damaged, and has been set aside", path);
+  } else if (errno == ENOENT) {
+    return;
+  }
+  damaged_.insert(name);
+}
+
+void StreamShelf::describe_damage() {
+  const std::lock_guard lock(mutex_);
+  damage_.clear();
+  if (damaged_.empty()) return;
+  damage_ = fmt::format("the file {} of its samples is damaged", (folder_ / *damaged_.begin()).string());
+  if (damaged_.size() > 1) damage_ += fmt::format(", and so are {} more", damaged_.size() - 1);
 }
 
 const std::vector<SampleSpan>& StreamShelf::load(const std::string& name) {
@@ -121,7 +153,7 @@ const std::vector<SampleSpan>& StreamShelf::load(const std::string& name) {
     if (each == name) return spans;
   }
   if (read_pieces_.size() == kPiecesInMemory) read_pieces_.pop_front();
-  const Buffer file = fs::exists(folder_ / name) ? Folder(folder_).read(name, 0, SIZE_MAX) : Buffer();
+  const Buffer file = fs::exists(folder_) ? Folder(folder_).read(name, 0, SIZE_MAX) : Buffer();
   return read_pieces_.emplace_back(name, samples_in(file)).second;
 }
 
@@ -139,10 +171,9 @@ std::vector<SampleSpan> StreamShelf::read(const ByteSet& wanted) {
     }
     if (bytes_of(spans) == bytes) continue;
     change({}, {{name, bytes}});
-    const fs::path path = folder_ / name;
-    if (rename(path.c_str(), (path.string() + ".damaged").c_str()) < 0 && errno == ENOENT) continue;
-    const std::lock_guard guard(mutex_);
-    damage_ = fmt::format("the file {} of its samples is damaged", path.string());
+    std::erase_if(read_pieces_, [&, &damaged = name](const auto& each) { return each.first == damaged; });
+    set_aside(name);
+    describe_damage();
   }
   return found;
 }

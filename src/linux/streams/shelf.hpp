@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "core/streams.hpp"
 
@@ -19,10 +20,12 @@ ByteSet bytes_of(const std::vector<SampleSpan>& spans);
 
 class StreamShelf {
  public:
-  explicit StreamShelf(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // It has those pieces of the folder whose names begin with `prefix`.
+  explicit StreamShelf(std::filesystem::path folder, std::string prefix = "")
+      : folder_(std::move(folder)), prefix_(std::move(prefix)) {}
 
   ByteSet bytes() const;
-  std::string damage() const;
+  std::string damage() const;  // Names a piece that was set aside, for as long as that file is there.
 
   void list();  // Takes note of what other processes have written and removed.
   // What it has of those, in no order. A piece that is damaged is set aside.
@@ -38,10 +41,14 @@ class StreamShelf {
   Pieces pieces_if(const std::function<bool(const ByteSet&)>& test) const;
   const std::vector<SampleSpan>& load(const std::string& name);
   void change(const Pieces& added, const Pieces& removed);
+  void set_aside(const std::string& name);
+  void describe_damage();
 
   std::filesystem::path folder_;
+  std::string prefix_;
 
-  std::mutex reading_;  // Is held while the disk is read, and guards the next.
+  std::mutex reading_;  // Is held while the disk is read, and guards the next two.
+  std::set<std::string> damaged_;
   std::deque<std::pair<std::string, std::vector<SampleSpan>>> read_pieces_;
 
   mutable std::mutex mutex_;  // Guards all below.

@@ -9,16 +9,6 @@ constexpr Duration kMoment = 1s;  // A failover is over by then, and so adds no 
 constexpr Duration kDiskPeriod = 500ms;
 constexpr int kMostWrites = 4;
 
-// Gives what went wrong, if anything.
-std::string attempt(const Task& work) {
-  try {
-    work();
-    return "";
-  } catch (const std::exception& error) {
-    return error.what();
-  }
-}
-
 ByteSet first_piece_of(const ByteSet& bytes) {
   ByteSet piece;
   std::uint64_t room = kMostPieceBytes;
@@ -47,13 +37,13 @@ void Shelver::tick() {
   // In this order: a ring with no writer does not grow, and a bookmark is set before the samples come.
   const bool has_writer = ring_ && ring_->writer() != 0;
   const std::vector<SampleRing::Stretch> all = ring_ ? ring_->stretches() : std::vector<SampleRing::Stretch>();
-  if (const auto file = BookmarkFile::parse(read_text(memory_ / BookmarkFile::kName).value_or("")))
-    needed_ = file->needed();
+  read_bookmarks();
   tidy();
   if (!ring_) return;
   const ByteSet saved = shelf_.bytes();
   std::span stretches(all);
   release(stretches, saved, has_writer);
+  ring_->set_awaits_disk(!left_early_.empty());
   const bool is_idle = !has_writer && stretches.empty();
   if (!std::exchange(has_shed_, is_idle) && is_idle) ring_->shed_memory();
 
@@ -75,6 +65,14 @@ void Shelver::tick() {
   if (unsaved.empty() && writes_ == 0) trouble_.clear();
 }
 
+// What cannot be read may want anything.
+void Shelver::read_bookmarks() {
+  std::optional<BookmarkFile> file;
+  attempt([&] { file = BookmarkFile::parse(read_text(memory_ / BookmarkFile::kName).value_or("")); });
+  if (file) needed_ = file->needed();
+  if (!file) needed_.add({0, kForever});
+}
+
 void Shelver::release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer) {
   const bool disk_fails = !trouble_.empty() || (writes_ > 0 && loop_.now() - wrote_at_ > kMoment);
   for (; stretches.size() > (has_writer ? 1U : 0U); stretches = stretches.subspan(1)) {
@@ -82,25 +80,26 @@ void Shelver::release(std::span<const SampleRing::Stretch>& stretches, const Byt
     const std::uint64_t unsaved_bytes = saved.missing(wanted).count();
     if (unsaved_bytes > 0 && !(has_writer && disk_fails && ring_->is_nearly_full(stretches))) return;
     ring_->count_dropped(writing_.missing(saved.missing(wanted)).count());
+    left_early_.add(writing_.within(saved.missing(wanted)));
+    ring_->set_awaits_disk(!left_early_.empty());
     ring_->release_before(stretches.front().number + 1, !wanted.empty());
   }
 }
 
 void Shelver::write(const ByteSet& bytes) {
   const std::uint64_t room = std::strtoull(read_text(memory_ / ".." / kRoomFile).value_or("").c_str(), nullptr, 10);
+  std::vector<SampleSpan> copied = ring_->copy(bytes);  // It may throw, so nothing is noted before.
   due_.remove(bytes);
   writing_.add(bytes);
   if (writes_++ == 0) wrote_at_ = loop_.now();
-  const auto work = [this, room, spans = ring_->copy(bytes)] { return attempt([&] { shelf_.write(spans, room); }); };
+  const auto work = [this, room, spans = std::move(copied)] { return attempt([&] { shelf_.write(spans, room); }); };
   workers_.submit(work, [this, bytes](const std::string& failure) {
     --writes_;
     writing_.remove(bytes);
     wrote_at_ = loop_.now();
     trouble_ = failure.empty() ? "" : "cannot keep samples beyond --hold: " + failure;
-    if (failure.empty()) return;
-    ByteSet lost = bytes.within(needed_);
-    for (const SampleRing::Stretch& stretch : ring_->stretches()) lost.remove(stretch.span);
-    ring_->count_dropped(lost.count());
+    if (!failure.empty()) ring_->count_dropped(left_early_.within(bytes).within(needed_).count());
+    left_early_.remove(bytes);
   });
 }
 

@@ -22,6 +22,7 @@ class Shelver {
   const std::string& trouble() const { return trouble_; }
 
  private:
+  void read_bookmarks();
   void release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer);
   void write(const ByteSet& bytes);
   void tidy();
@@ -33,6 +34,7 @@ class Shelver {
   ByteSet needed_;
   ByteSet due_;
   ByteSet writing_;
+  ByteSet left_early_;  // Those of them that the ring had no more room for.
   int writes_ = 0;
   Time wrote_at_{};  // When a write last ended, or the first of those under way began.
   bool is_listed_ = false;

@@ -87,6 +87,15 @@ bool write_text(const fs::path& path, const std::string& text) {
   return rename(draft_with(path, text).c_str(), path.c_str()) == 0;
 }
 
+std::string attempt(const Task& work) {
+  try {
+    work();
+    return "";
+  } catch (const std::exception& error) {
+    return error.what();
+  }
+}
+
 std::vector<StreamId> streams_in(const fs::path& folder) {
   std::vector<StreamId> streams;
   for (const fs::directory_entry& entry : list_entries(folder)) {

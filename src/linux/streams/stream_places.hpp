@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "core/loop.hpp"
 #include "core/streams.hpp"
 #include "linux/os/fd.hpp"
 
@@ -18,6 +19,9 @@ inline constexpr const char* kStreamVariable = "TIDELOCK_STREAM";
 // For small files in memory. The first gives nothing if there is no such file. The second replaces it at one stroke.
 std::optional<std::string> read_text(const std::filesystem::path& path);
 bool write_text(const std::filesystem::path& path, const std::string& text);
+
+// Gives what went wrong, if anything. One stream's trouble, or one part's, must not stop the others.
+std::string attempt(const Task& work);
 
 std::vector<StreamId> streams_in(const std::filesystem::path& folder);
 

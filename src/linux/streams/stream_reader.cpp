@@ -10,6 +10,7 @@ constexpr Duration kLongestPulse = 250ms;
 constexpr Duration kListingPeriod = 500ms;
 constexpr int kRestPerListing = 20;  // A long wait leaves so many pieces that a listing takes a while.
 constexpr Duration kRetry = 20ms;
+constexpr Duration kLongestFailing = 3s;  // Less than a machine is awaited, or its live samples would be flagged too.
 
 // In order, and with neighbours as one.
 std::vector<SampleSpan> joined(std::vector<SampleSpan> spans) {
@@ -27,11 +28,21 @@ std::vector<SampleSpan> joined(std::vector<SampleSpan> spans) {
 
 }  // namespace
 
+struct StreamReader::Reading {
+  ByteSet lacking;
+  std::vector<SampleSpan> found;
+  std::function<void(std::vector<SampleSpan>)> done;
+};
+
 StreamReader::StreamReader(Loop& loop, WorkerPool& workers, std::filesystem::path memory,
-                           const std::filesystem::path& disk)
-    : loop_(loop), workers_(workers), memory_(std::move(memory)), shelf_(std::make_shared<StreamShelf>(disk)) {
-  shelf_->list();
-  listed_misses_ = misses_;
+                           std::shared_ptr<StreamShelf> shelf)
+    : loop_(loop), workers_(workers), memory_(std::move(memory)), shelf_(std::move(shelf)) {
+  shelf_failure_ = attempt([&] { shelf_->list(); });
+  if (shelf_failure_.empty()) listed_misses_ = misses_;
+}
+
+void StreamReader::find_ring() {
+  if (!ring_) ring_failure_ = attempt([&] { ring_ = SampleRing::find(memory_ / kRingFile); });
 }
 
 ByteSet StreamReader::look_at_ring() {
@@ -46,25 +57,29 @@ ByteSet StreamReader::look_at_ring() {
   seen_end_ = stretches.empty() ? first : stretches.back().number;
   seen_.add(held);
   seen_lately_.add(held);
-  if (shelved_end == listed_shelved_end_) seen_ = held;
-  if (misses_ != listed_misses_) list();
+  if (shelved_end == listed_shelved_end_) seen_ = seen_lately_ = held;
+  if (misses_ != listed_misses_ && shelf_failure_.empty()) list();
   return held;
 }
 
 StreamState StreamReader::look(bool is_open, const ByteSet& needed) {
+  if (!is_open) find_ring();
   // Its word is taken before its samples are, so that it vouches for none that have not been seen.
   const int pid = ring_ ? ring_->writer() : 0;
   const SampleRing::Pulse pulse = ring_ ? ring_->pulse() : SampleRing::Pulse{};
-  StreamState state{.reception = Reception::absent, .pid = pid, .held = look_at_ring(), .trouble = shelf_->damage()};
+  StreamState state{.reception = Reception::absent, .pid = pid, .held = look_at_ring()};
   const ByteSet shelved = shelf_->bytes();
   state.held.add(seen_.within(needed));
   state.held.add(shelved);
   state.is_from_disk = !shelved.within(needed).empty();
   state.hold = ring_ ? ring_->hold() : 0s;
   state.dropped_bytes = ring_ ? ring_->dropped_bytes() : 0;
-  if (state.trouble.empty()) state.trouble = trouble_;
+  for (const std::string& trouble : {trouble_, ring_failure_, shelf_failure_, shelf_->damage()}) {
+    if (!trouble.empty() && state.trouble.find(trouble) == std::string::npos)
+      state.trouble += (state.trouble.empty() ? "" : "; ") + trouble;
+  }
 
-  const bool has_seen_all = misses_ == listed_misses_;
+  const bool has_seen_all = misses_ == listed_misses_ && ring_failure_.empty();
   if (has_seen_all) settled_ = pulse.settled;
   state.settled = settled_;
   if (pid != 0 && loop_.now() - pulse.at < kLongestPulse) {
@@ -76,14 +91,14 @@ StreamState StreamReader::look(bool is_open, const ByteSet& needed) {
   return state;
 }
 
+// The shelf is listed even if the ring has sent nothing there, since the service of an earlier ring may have.
 void StreamReader::tick() {
-  if (!ring_) ring_ = SampleRing::find(memory_ / kRingFile);
+  find_ring();
+  look_at_ring();
+  if (loop_.now() >= list_at_) list();
+  if (loop_.now() - read_at_ > kListingPeriod) shelf_->forget_read_pieces();
   trouble_ = read_text(memory_ / kTroubleFile).value_or("");
   if (trouble_.empty() && ring_ && ring_->writer() != 0) trouble_ = read_text(memory_ / kComplaintFile).value_or("");
-  look_at_ring();
-  const bool may_have_changed = (ring_ && ring_->shelved_end() != listed_shelved_end_) || !shelf_->bytes().empty();
-  if (may_have_changed && loop_.now() >= list_at_) list();
-  if (loop_.now() - read_at_ > kListingPeriod) shelf_->forget_read_pieces();
 }
 
 void StreamReader::list() {
@@ -91,22 +106,17 @@ void StreamReader::list() {
   const std::uint64_t shelved_end = ring_ ? ring_->shelved_end() : 0;
   seen_lately_ = {};
   look_at_ring();
-  const auto work = [shelf = shelf_] {
-    try {
-      shelf->list();
-      return true;
-    } catch (const std::exception&) {
-      return false;
-    }
-  };
-  workers_.submit(work, life_.guard([this, shelved_end, misses = misses_, began = loop_.now()](bool has_listed) {
+  const bool counts = !ring_ || !ring_->awaits_disk();
+  const auto done = [this, shelved_end, counts, misses = misses_, began = loop_.now()](const std::string& failure) {
     is_listing_ = false;
     list_at_ = loop_.now() + std::max(kListingPeriod, kRestPerListing * std::min(loop_.now() - began, kListingPeriod));
-    if (!has_listed) return;
+    shelf_failure_ = failure;
+    if (!failure.empty() || !counts) return;
     seen_ = seen_lately_;
     listed_misses_ = misses;
     listed_shelved_end_ = shelved_end;
-  }));
+  };
+  workers_.submit([shelf = shelf_] { return attempt([&] { shelf->list(); }); }, life_.guard(done));
 }
 
 void StreamReader::read(ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {
@@ -120,27 +130,41 @@ void StreamReader::read(ByteSpan span, std::function<void(std::vector<SampleSpan
     elsewhere.add(shelf_->bytes());
     if (misses_ == listed_misses_) wanted = wanted.within(elsewhere);
   }
-  if (!wanted.empty()) return read_shelf(wanted, std::move(found), std::move(done));
+  if (!wanted.empty()) return read_shelf(std::make_shared<Reading>(wanted, std::move(found), std::move(done)));
   loop_.post([found = std::move(found), done = std::move(done)]() mutable { done(std::move(found)); });
 }
 
-// A process that lacks descriptors or memory tries again, since to answer with less would be to deny the samples.
-void StreamReader::read_shelf(const ByteSet& lacking, std::vector<SampleSpan> found,
-                              std::function<void(std::vector<SampleSpan>)> done) {
+// To answer with less is to deny the samples. So it tries again while the process lacks descriptors or memory, or the
+// service is still writing them. Samples that it then gives up on stay on the disk, as those that came late do.
+void StreamReader::read_shelf(const std::shared_ptr<Reading>& reading) {
   read_at_ = loop_.now();
-  const auto work = [shelf = shelf_, lacking, found]() -> std::optional<std::vector<SampleSpan>> {
-    try {
-      if (!shelf->bytes().covers(lacking)) shelf->list();
-      std::vector<SampleSpan> all = shelf->read(lacking);
-      all.insert(all.end(), found.begin(), found.end());
-      return joined(std::move(all));
-    } catch (const std::exception&) {
-      return std::nullopt;
-    }
+  ++readings_;
+  const auto work = [shelf = shelf_, reading] {
+    return attempt([&] {
+      if (!shelf->bytes().covers(reading->lacking)) shelf->list();
+      const std::vector<SampleSpan> more = shelf->read(reading->lacking);
+      reading->found.insert(reading->found.end(), more.begin(), more.end());
+      reading->lacking.remove(bytes_of(more));
+      reading->found = joined(reading->found);
+    });
   };
-  const auto again = life_.guard([this, lacking, found = std::move(found), done] { read_shelf(lacking, found, done); });
-  workers_.submit(work, [&loop = loop_, again, done](std::optional<std::vector<SampleSpan>> all) {
-    all ? done(std::move(*all)) : loop.after(kRetry, again);
+  // The asker is answered even if this reader has gone.
+  const auto is_retried = std::make_shared<bool>(false);
+  const std::function<void(bool)> judge =
+      life_.guard([this, reading, is_retried, may_come = ring_ && ring_->awaits_disk()](bool has_read) {
+        --readings_;
+        if (has_read && (!may_come || reading->lacking.empty())) return failing_since_.reset();
+        failing_since_ = failing_since_.value_or(loop_.now());
+        *is_retried = loop_.now() - *failing_since_ < kLongestFailing;
+        if (*is_retried) read_shelf(reading);
+      });
+  workers_.submit(work, [&loop = loop_, reading, is_retried, judge](const std::string& failure) {
+    const auto finish = [=] {
+      judge(failure.empty());
+      if (!*is_retried) reading->done(std::move(reading->found));
+    };
+    if (failure.empty() && reading->lacking.empty()) return finish();
+    loop.after(kRetry, finish);
   });
 }
 

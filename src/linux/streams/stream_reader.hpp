@@ -2,7 +2,8 @@
 //
 // The service moves samples from one to the other, and the shelf is listed only now and then. To miss a sample on its
 // way would be to deny having it. So what was seen in the ring counts as held until a later listing has ended. If some
-// left the ring unseen, nothing more counts as settled until then.
+// left the ring unseen, nothing more counts as settled until then. A listing does not count while the service
+// is still writing samples for which the ring had no more room.
 #pragma once
 
 #include "linux/os/worker_pool.hpp"
@@ -13,17 +14,20 @@ namespace tidelock {
 
 class StreamReader {
  public:
-  StreamReader(Loop& loop, WorkerPool& workers, std::filesystem::path memory, const std::filesystem::path& disk);
+  StreamReader(Loop& loop, WorkerPool& workers, std::filesystem::path memory, std::shared_ptr<StreamShelf> shelf);
 
   StreamState look(bool is_open, const ByteSet& needed);
   void read(ByteSpan span, std::function<void(std::vector<SampleSpan>)> done);
   void tick();
+  bool is_reading() const { return readings_ > 0; }  // From the shelf.
 
  private:
+  struct Reading;
+
+  void find_ring();
   ByteSet look_at_ring();
   void list();
-  void read_shelf(const ByteSet& lacking, std::vector<SampleSpan> found,
-                  std::function<void(std::vector<SampleSpan>)> done);
+  void read_shelf(const std::shared_ptr<Reading>& reading);
 
   Loop& loop_;
   WorkerPool& workers_;
@@ -40,6 +44,10 @@ class StreamReader {
   bool is_listing_ = false;
   Time list_at_ = -kNever;
   Time read_at_{};
+  int readings_ = 0;
+  std::optional<Time> failing_since_;  // Reads of the shelf.
+  std::string shelf_failure_;
+  std::string ring_failure_;  // While it cannot be told whether there is one.
   std::string trouble_;
   Lifetime life_;
 };

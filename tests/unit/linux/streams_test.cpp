@@ -5,6 +5,8 @@
 #include "core/checksum.hpp"
 #include "core/codec.hpp"
 #include "core/machine.hpp"
+#include "linux/disk/folder.hpp"
+#include "linux/host/receiver_service.hpp"
 #include "linux/streams/folder_streams.hpp"
 #include "linux/streams/shelver.hpp"
 #include "support.hpp"
@@ -205,6 +207,127 @@ TEST_F(Stream, ADamagedPieceIsNeverGivenOutAndIsNamed) {
   EXPECT_THAT(agent->look(id).trouble, HasSubstr("0-5000-5000 of its samples is damaged"));
 }
 
+TEST_F(Stream, APieceWithADamagedIndexIsNamedUntilItsFileIsDeleted) {
+  open();
+  hear({0, 5000}, 2s), hear({6000, 7000}, 2s);
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}, {6000, 7000}})));
+  const fs::path piece = agent->places().disk(id) / "0-7000-6000";
+  std::fstream(piece).seekp(19) << '\x7f';  // The first run's start.
+  for (int boot = 0; boot < 2; ++boot) {
+    cut_power();
+    EXPECT_TRUE(agent->look(id).held.empty());
+    EXPECT_THAT(agent->look(id).trouble, HasSubstr("0-7000-6000 of its samples is damaged"));
+  }
+  fs::remove(piece.string() + ".damaged");
+  EXPECT_TRUE(run_until(loop, [&] { return agent->look(id).trouble.empty(); }));
+}
+
+TEST_F(Stream, AShelfThatCannotBeReadIsNamedAndHoldsUpNoSampleInMemory) {
+  open();
+  hear({0, 5000}, 2s);
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+  cut_power();
+  start_receiver();
+  hear({5000, 6000});
+  const fs::path disk = agent->places().disk(id);
+  ASSERT_TRUE(run_until(loop, [&] { return fs::exists(disk / JobFile::kName); }));
+  fs::rename(disk, folder.path / "away");
+  fs::create_directory_symlink(disk, disk);
+  EXPECT_EQ(read(), set_of({{5000, 6000}}));
+  EXPECT_THAT(agent->look(id).trouble, HasSubstr("cannot list"));
+  fs::remove(disk);
+  fs::rename(folder.path / "away", disk);
+  EXPECT_EQ(read(), set_of({{0, 6000}}));
+}
+
+// The service is played by hand: it has let the ring go on, and its write has yet to end.
+TEST_F(Stream, SamplesThatASlowDiskIsStillWritingAreNotDenied) {
+  open();
+  stop_service();
+  hear({0, 5000}), hear({6000, 7000});
+  receiver->tell({loop.now(), loop.now(), 7000, true});
+  ASSERT_EQ(agent->look(id).settled, 7000);
+  receiver->ring().set_awaits_disk(true);
+  receiver->ring().release_before(receiver->ring().stretches().back().number, true);
+  wait(1200ms);
+  EXPECT_TRUE(agent->look(id).held.covers(ByteSpan{0, 5000}));
+  loop.after(100ms, [&] {
+    StreamShelf(agent->places().disk(id)).write({{0, samples_of({0, 5000})}}, 0);
+    receiver->ring().set_awaits_disk(false);
+  });
+  EXPECT_EQ(read(), set_of({{0, 5000}, {6000, 7000}}));
+}
+
+TEST_F(Stream, PiecesThatTheServiceOfAnEarlierRingWritesAreFound) {
+  open();
+  fs::create_directories(agent->places().disk());
+  wait(120ms);
+  StreamShelf(agent->places().disk(id)).write({{0, samples_of({0, 5000})}}, 0);
+  EXPECT_TRUE(run_until(loop, [&] { return agent->look(id).held == set_of({{0, 5000}}); }));
+}
+
+TEST_F(Stream, ARingThatCannotBeOpenedIsNotTakenForAClosedStream) {
+  mark({0, kForever});
+  agent->tick();
+  ASSERT_TRUE(run_until(loop, [&] { return agent->look(id).reception == Reception::closed; }));
+  const fs::path ring = agent->places().memory(id) / kRingFile;
+  fs::create_symlink(ring, ring);
+  EXPECT_EQ(agent->look(id).reception, Reception::absent);
+  fs::remove(ring);
+}
+
+TEST_F(Stream, OneThatIsOpenedAgainWhileItIsBeingRemovedKeepsItsNewSamples) {
+  open();
+  stop_service(), receiver.reset();
+  agent->close(id, kRun, 1);
+  ASSERT_TRUE(run_until(loop, [&] { return agent->look(id).reception == Reception::closed; }));
+  wait(200ms);
+  agent->unmark(id, kRun, 1);
+  agent->tick();  // It is saved first,
+  wait(20ms);
+  agent->tick();  // and then removed, of which only the loop can be told.
+  open();
+  hear({0, 5000});
+  wait(200ms);
+  EXPECT_EQ(read(), set_of({{0, 5000}}));
+}
+
+TEST_F(Stream, TheRoomToLeaveOutlastsAPowerCutThoughNoBookmarkMoves) {
+  open();
+  const fs::path saved = agent->places().disk() / kRoomFile;
+  for (const std::uint64_t bytes : {300 * kMiB, 400 * kMiB}) {
+    agent->leave_room(bytes);
+    ASSERT_TRUE(run_until(loop, [&] { return read_text(saved) == std::to_string(bytes); }));
+  }
+  cut_power();
+  EXPECT_EQ(read_text(agent->places().memory() / kRoomFile), std::to_string(400 * kMiB));
+}
+
+TEST_F(Stream, BookmarksThatCannotBeReadStopNoShelving) {
+  open();
+  mark({0, 10});
+  wait(120ms);
+  const fs::path marks = agent->places().memory(id) / BookmarkFile::kName;
+  fs::remove(marks);
+  fs::create_symlink(marks, marks);
+  hear({0, 5000}, 2s);
+  EXPECT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+}
+
+// The command is too long to be started, so the attempt shows, and no process is made.
+TEST_F(Stream, AShelverThatFailsStopsNoReceiver) {
+  const StreamJob endless{std::string(kMiB, 'x'), 1000, 100};
+  id = agent->name_of(endless);
+  mark({0, kForever});
+  agent->open(endless, kRun, 1);
+  agent->tick();
+  const fs::path memory = agent->places().memory(id);
+  fs::create_symlink(memory / kRingFile, memory / kRingFile);
+  const ReceiverService service(loop, folder.path);
+  EXPECT_THAT(content_of(memory / kTroubleFile), HasSubstr("too long"));
+  fs::remove(memory / kRingFile);
+}
+
 TEST_F(Stream, DamagedBookmarksDeleteNothing) {
   open();
   hear({0, 5000}, 2s);
@@ -341,6 +464,24 @@ TEST_F(Stream, AnOldSpoolBecomesAClosedStreamAndAnEarlierCommandsSamplesAreOnlyK
   EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 3, {}, set_of({{0, 900}})}}));
   EXPECT_EQ(read(), set_of({{0, 900}}));
   EXPECT_TRUE(fs::is_empty(folder.path / run_folder(kRun) / "spools"));
+}
+
+// A folder is in the way of its bookmarks, which fails as a full disk does, and for any user.
+TEST_F(Stream, AnOldSpoolThatCannotBeMovedIsReadWhereItIsAndMovedLater) {
+  put_old_piece(folder, "1234567812345678", set_of({{1000, 2000}, {3000, 4000}}), 2);
+  id = find_spools(folder.path).at(0).stream;
+  const std::string obstacle = fmt::format("{}/{:016x}", kStreamsFolder, id);
+  fs::create_directories(folder.path / obstacle / (BookmarkFile::kName + std::string(Folder::kDraftSuffix)) / "x");
+  start_agent();
+  wait(120ms);
+  EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 3, {1000, 4000}}}));
+  EXPECT_EQ(agent->look(id).reception, Reception::closed);
+  EXPECT_EQ(read(), set_of({{1000, 2000}, {3000, 4000}}));
+  EXPECT_TRUE(on_disk().empty());
+  fs::remove_all(folder.path / obstacle);
+  ASSERT_TRUE(run_until(loop, [&] { return fs::is_empty(folder.path / run_folder(kRun) / "spools"); }));
+  cut_power();
+  EXPECT_EQ(read(), set_of({{1000, 2000}, {3000, 4000}}));
 }
 
 // The name, checksum and index are those of a file that 0327ea23 wrote. Its samples count their rounds.
