@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -276,20 +277,31 @@ TEST_F(Stream, ARingThatCannotBeOpenedIsNotTakenForAClosedStream) {
   fs::remove(ring);
 }
 
+// The removal waits behind the saving of another stream, whose bookmarks are a pipe.
 TEST_F(Stream, OneThatIsOpenedAgainWhileItIsBeingRemovedKeepsItsNewSamples) {
   open();
   stop_service(), receiver.reset();
   agent->close(id, kRun, 1);
-  ASSERT_TRUE(run_until(loop, [&] { return agent->look(id).reception == Reception::closed; }));
+  const fs::path disk = agent->places().disk(id);
+  ASSERT_TRUE(run_until(loop, [&] { return !content_of(disk / JobFile::kName).empty(); }));
+  ASSERT_TRUE(run_until(loop, [&] { return JobFile::parse(content_of(disk / JobFile::kName)).feeds.empty(); }));
   wait(200ms);
+  const fs::path pipe = agent->places().disk(id + 1) / BookmarkFile::kName;
+  fs::create_directory(pipe.parent_path());
+  ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
   agent->unmark(id, kRun, 1);
-  agent->tick();  // It is saved first,
-  wait(20ms);
-  agent->tick();  // and then removed, of which only the loop can be told.
-  open();
-  hear({0, 5000});
+  agent->mark(id + 1, {kRun, 2, {0, kForever}});
+  agent->tick();
+  EXPECT_TRUE(run_until(loop, [&] { return content_of(disk / BookmarkFile::kName) == BookmarkFile{}.text(); }));
   wait(200ms);
-  EXPECT_EQ(read(), set_of({{0, 5000}}));
+  open();
+  hear({0, 5000}, 2s);
+  EXPECT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+  hear({5000, 6000});
+  const Fd unblocking(::open(pipe.c_str(), O_RDWR | O_CLOEXEC));
+  fs::remove(pipe);
+  ASSERT_TRUE(run_until(loop, [&] { return fs::exists(pipe); }));
+  EXPECT_EQ(read(), set_of({{0, 6000}}));
 }
 
 TEST_F(Stream, TheRoomToLeaveOutlastsAPowerCutThoughNoBookmarkMoves) {
