@@ -64,8 +64,9 @@ class Nights(unittest.TestCase):
             self.feed(begin, end)
             self.await_saved(begin := end)
             status = self.status()
-            # Input is kept back to the record before the output's oldest round, which may be a stride earlier.
-            if status["inputs"][0]["first"] >= first or status["checkpoint"] >= first + 500:
+            # Input is kept back to the last multiple of the stride from which the output's oldest round can be made.
+            stride, depth = status["checkpoint_every"], sum(link["delay"] for link in status["links"])
+            if status["inputs"][0]["first"] >= first or status["checkpoint"] >= first + -first % stride + depth:
                 break
         self.feed(begin, rounds - 1)
         self.feed(rounds - 1, rounds)
