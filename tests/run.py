@@ -14,6 +14,7 @@ A line such as "# Cases: drain, MODE=stop" makes one more test of each case. "# 
 One with the line "# Also under ASan" is run by `make asan` too.
 Under CTest, the CPU time and wall time of each test that passes are added to times.txt in the build, for tools/costs.py."""
 import contextlib
+import ctypes
 import fcntl
 import os
 import re
@@ -26,6 +27,7 @@ from pathlib import Path
 
 HOLDS, BROKEN, SKIPPED = 0, 1, 77
 OPEN_SECONDS = 400
+PR_SET_CHILD_SUBREAPER = 36
 UNSHARE = ["unshare", *["--map-root-user"] * (os.geteuid() != 0), "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
@@ -81,16 +83,27 @@ def free_rings():
                 shutil.rmtree(memory)
 
 
-def record_times(name, wall_s):
-    used = os.times()
-    with open(Path(os.environ["TIDELOCK_BUILD"]) / "times.txt", "a") as times:
-        times.write(f"{used.children_user + used.children_system:.2f} {wall_s:.2f} {name}\n")
+def run_and_tidy():
+    code = main(*sys.argv[1:])
+    free_rings()
+    return code
+
+
+def run_and_time(name):
+    """Nodes die with an agent that a test kills, and their CPU time goes to whoever adopts them. So this process does."""
+    began = time.monotonic()
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    if (child := os.fork()) == 0:
+        return run_and_tidy()
+    while (ended := os.wait())[0] != child:
+        pass
+    code, used = os.waitstatus_to_exitcode(ended[1]), os.times()
+    if code == 0:
+        with open(Path(os.environ["TIDELOCK_BUILD"]) / "times.txt", "a") as times:
+            times.write(f"{used.children_user + used.children_system:.2f} {time.monotonic() - began:.2f} {name}\n")
+    return code
 
 
 if __name__ == "__main__":
-    name, began = os.environ.pop("TIDELOCK_TEST", None), time.monotonic()
-    code = main(*sys.argv[1:])
-    free_rings()
-    if name and code == 0:
-        record_times(name, time.monotonic() - began)
-    sys.exit(code)
+    name = os.environ.pop("TIDELOCK_TEST", None)
+    sys.exit(run_and_time(name) if name else run_and_tidy())
