@@ -29,7 +29,7 @@ add_unit_tests()
 
 # Each script in system/ tests the whole program, and finds the build in $TIDELOCK_BUILD. run.py says how it is judged.
 # CTest sets some of its jobs aside for each: as many as a line such as "# Cores: 4" says, or else as costs.txt says,
-# or else two for a unittest program and one for a reproduction. See journal/testing/a-shorter-ci.md.
+# or else two. See journal/testing/a-shorter-ci.md.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS costs.txt)
 file(STRINGS costs.txt costs REGEX "^[0-9]")
 foreach(line ${costs})

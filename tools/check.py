@@ -19,7 +19,6 @@ LOGS = ROOT / "build/check"
 # What runs against the clock has the ordinary priority. The rest gets the cores that it leaves.
 TIMED = ()
 LOW = ("nice", "-n", "10")
-LOWER = ("nice", "-n", "19")
 IDLE = ("chrt", "--idle", "0")
 
 
@@ -32,22 +31,23 @@ class Stage:
     after: str = ""  # A stage that it merely waits for, so that they do not crowd the memory or the cores.
 
 
-# A stage names only stages above it. See journal/testing/a-shorter-ci.md for the order.
+# A stage names only stages above it. The scripts use under half the cores, so two queues of compilers run beside them,
+# with too few jobs to fill the rest. Unit tests and fuzzers wait for the scripts. See journal/testing/a-shorter-ci.md.
 STAGES = [
     Stage("build-program", TIMED, 1),
     Stage("run-scripts", TIMED, 1, needs="build-program"),
     Stage("lint-text", LOW, 0),
-    Stage("build-asan", LOWER, 1 / 2, after="run-scripts"),  # Beside them, it starved the tests of repair.
-    Stage("run-asan", LOW, 3 / 4, needs="build-asan"),
-    Stage("build-live", IDLE, 1 / 4, needs="build-asan"),
+    Stage("build-asan", IDLE, 7 / 32, after="build-program"),
+    Stage("build-live", IDLE, 7 / 32, needs="build-asan"),
     Stage("run-live", TIMED, 1 / 8, needs="build-live"),
-    Stage("build-unit", IDLE, 1 / 2, needs="build-program", after="run-scripts"),
-    Stage("run-unit", LOW, 1 / 4, needs="build-unit"),
-    Stage("build-tsan", IDLE, 3 / 8, after="build-asan"),
-    Stage("run-tsan", LOW, 1 / 8, needs="build-tsan"),
-    Stage("build-fuzz", IDLE, 1 / 4, after="build-asan"),
-    Stage("run-fuzz", TIMED, 1 / 2, needs="build-fuzz", after="run-scripts"),
-    Stage("lint-c++", IDLE, 1 / 2, after="build-unit"),
+    Stage("lint-c++", IDLE, 7 / 32, after="build-live"),
+    Stage("build-unit", IDLE, 6 / 32, needs="build-program"),
+    Stage("build-tsan", IDLE, 6 / 32, after="build-unit"),
+    Stage("build-fuzz", IDLE, 6 / 32, after="build-tsan"),
+    Stage("run-asan", LOW, 3 / 4, needs="build-asan", after="run-scripts"),
+    Stage("run-unit", LOW, 1 / 8, needs="build-unit", after="run-scripts"),
+    Stage("run-tsan", TIMED, 1 / 8, needs="build-tsan", after="run-scripts"),
+    Stage("run-fuzz", TIMED, 1 / 8, needs="build-fuzz", after="run-tsan"),
 ]
 
 

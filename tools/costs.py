@@ -5,9 +5,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 TABLE = ROOT / "tests/costs.txt"
-# A script's peaks are above its mean, and the CPU time of processes whose parent it killed is not recorded.
-HEADROOM = 1.25
-MOST_CORES = 4  # A script that needs more says so itself.
+# A script's peaks are far above its mean, and the compilers that run beside it need cores too.
+HEADROOM = 2
+MOST_CORES = 2  # A script that needs more says so itself.
 
 
 def has_script(name: str) -> bool:
@@ -20,7 +20,7 @@ def main() -> None:
     costs = {name: (int(cores), int(seconds)) for cores, seconds, name in (row.split(maxsplit=2) for row in rows)}
     for row in (ROOT / "build/times.txt").read_text().splitlines():
         cpu_s, wall_s, name = row.split(maxsplit=2)
-        cores = round(HEADROOM * float(cpu_s) / float(wall_s))
+        cores = math.ceil(HEADROOM * float(cpu_s) / float(wall_s))
         costs[name] = min(max(cores, 1), MOST_CORES), math.ceil(float(wall_s))
     rows = [f"{cores} {seconds:3} {name}" for name, (cores, seconds) in sorted(costs.items()) if has_script(name)]
     TABLE.write_text("\n".join([heading, *rows, ""]))

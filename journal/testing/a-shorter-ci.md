@@ -76,3 +76,29 @@ The estimate of 22 to 24 minutes was not borne out. With one core for each repro
 So scripts have two cores again until tests/costs.txt is filled from an idle host, and the other builds wait for them. That schedule has not been timed.
 
 Measured by stage, on a busy host, in core-minutes: clang-tidy 50, TSan 34, the fuzzers 44. The unit tests under ASan had taken over 20 minutes on 12 jobs when they were stopped, at 1,662 of 1,806.
+
+## Compilers beside the scripts
+
+That schedule took 44.0 minutes on an idle host:
+
+| | minutes | core-minutes |
+|---|---|---|
+| the program's build | 2.5 | 71 |
+| the scripts, seeds and models | 25.0 | 285, as counted then |
+| five builds and clang-tidy | 16.5, with the next row | 248 |
+| unit tests, plain and under sanitizers, and the fuzzers | | 189 |
+
+**The scripts' CPU was counted short.** A test kills its agents, their nodes die as orphans, and nobody's `wait` had their time. `tests/run.py` now adopts them.
+Forty reproductions, drawn at random, then came to 446 s and not 372. So the scripts keep about 13 cores busy, and a reproduction uses 0.6 of one while it runs (on a loaded host, so probably more).
+We had believed a sixth of two. That is why one core each, with 40 other jobs beside them, went so badly.
+
+**The options.** The times are computed from the table, and not measured.
+
+| | minutes | |
+|---|---|---|
+| 13 idle-priority compilers beside the scripts, which keep two cores each | 35 | Chosen. About 26 cores are busy, so nothing waits for one. |
+| and one core for a script that is measured to use half of one or less | 31 | Chosen, through `tests/costs.txt`. A core that is set aside is no busier than before. |
+| one core for every reproduction | 28 | No core is spare. Load brings races out: 1 script of 48 failed at a load of 120, by a race in its set-up, since mended. |
+| the ordinary build's unit tests at `-O0` | 1 less | The linker may take their unoptimised copies of the product's inline functions, so other code would be tested. |
+
+Less than 27 minutes needs less work, and the largest item is the simulated clusters under ASan, at 154 core-minutes.
