@@ -51,7 +51,7 @@ def add_sources(world, run):
     nodes["b"]["source"] = command("fresh", world.root / "b.starts") + " {from} | tidelock feed --from {from}"
     nodes["c"]["source"] = command("fixed", run.stream("c", "source"))
     nodes["f"] |= {"source": command("fixed", run.stream("f", "source")) + " {from} | tidelock feed --from {from}"}
-    nodes["d"] |= {"standby": True, "source": "tidelock receive --listen 239.77.0.1:7148 --station 0 --interface eth0 --hold 600 --max-gap 3600 --patience 0.5 "
+    nodes["d"] |= {"standby": True, "source": "tidelock receive --listen 239.77.0.1:7148 --station 0 --sender 0.0.0.0 --interface eth0 --hold 600 --max-gap 3600 --patience 0.5 "
                                               f"--start 2020-01-01T00:00:00 --sample-rate {run.size * run.graph['rate']}"}
     world.note("stream", run=run.id, log="d", stream=truth.FLAGS, kind="source")
     world.spawn("digitiser", [*command("packets", sky).split(), "239.77.0.1", world.address["client"]])

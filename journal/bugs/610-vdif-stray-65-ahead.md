@@ -6,6 +6,6 @@
 
 **Test.** `radio/tests/system/vdif/stray_65_ahead_or_near_the_end_is_left_out.py`, and `Vdif.ADamagedStampNearTheEndIsLeftOutIfAnyFrameFollowsIt`.
 
-**The very last frame** has none after it to show its stamp wrong. Where an exit code vouches for the input, one that follows a gap is logged only if `--until` names its round: `radio/tests/system/vdif/last_frame_after_a_gap_needs_the_users_word.py`. From a source it [still passes for a gap](../observatory/what-a-receiver-cannot-know.md).
+**The very last frame** has none after it to show its stamp wrong. Where an exit code vouches for the input, one that follows a gap is logged only if `--until` names its round: `radio/tests/system/vdif/last_frame_after_a_gap_needs_the_users_word.py`. So it is from a source, whose message status shows: `radio/tests/system/vdif/source_does_not_believe_a_last_stamp.py`.
 
 **Found by** an independent tester, who attacked the fix of 507.

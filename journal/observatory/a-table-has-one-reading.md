@@ -24,4 +24,4 @@ A header that states a unit wins over a comment that says otherwise, since the c
 
 **Spellings.** 205 variants of four sample files, as spreadsheets and people save them, gave no silent misreading. Of those that were refused, a channel of `5.0` and a place of `1.5 m` are now read. A decimal comma is read where it cannot divide thousands.
 
-**Cost.** A file with a harmless comment needs a header or the option, once. A layout's unknown column under a header with units is not applied, even if it is called `delay`; `correlator` names it.
+**Cost.** A file with a harmless comment needs a header or the option, once. A layout's unknown column under a header with units is not applied; `correlator` names it, and refuses it if it is called `delay` or `rate`.

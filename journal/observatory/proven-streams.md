@@ -26,7 +26,8 @@ A recording's frames are copied once more: `tidelock vdif` took 0.63, 0.50 and 0
 ## The coding
 
 Read with the wrong sign bit, noise has most of its values in the outer half of the range. So has clipped noise, but in the outermost codes, which are therefore not counted. A pure tone has at most twice as many outside as inside, so the limit is 2.5 times.
-That sees 8 bits up to an rms of about 58. With 2 bits the wrong coding looks like a high gain, and is not judged.
+That sees 8 bits up to an rms of about 58.
+With 2 bits the wrong coding swaps the inner and the outer codes, so it looks just like a high gain. Both are refused once over 55% of 4,000 values are outer: the usual level gives 32%, or 68% read wrongly, and uniform test patterns give 50%, six sigmas away.
 
 The MWA's sample recording, which is in two's complement, is refused at its fourth frame, and gives the same bytes as before with the option.
 
@@ -38,12 +39,14 @@ A muted digitiser shows neither coding, so the check goes on until it has seen n
 
 | rule | why not |
 |---|---|
-| Demand `--sender`. | It ends both, and breaks every documented command. |
 | Keep to the first packet's host. | A stray, or a host with a wrong clock, would bar the antenna. Of two that are both sending, the first would be a guess. |
-| **Chosen:** keep to the hosts of the first half second that the feed can use and nothing contradicts. Add a host once it has brought a datagram that one of those brought too. | |
+| Keep to the hosts of the first half second that the feed can use and nothing contradicts, and add those that bring the same datagrams. | It was built, to keep the documented commands working. A stranger that was alone at the start was logged, and then kept the antenna out, which was worse than before. |
+| Let the cluster remember the run's first sender. | The first is still a guess, and [a new address](../bugs/838-new-address-is-refused.md) then ends the night. |
+| Demand `--sender` only of a real array's receivers. | A graph of one's own can be as real, and the guess would stay in the code. |
+| **Chosen:** demand `--sender`, wherever the packets cannot be read twice. | It breaks every live command that had only `--station`. |
 
-A digitiser that changes its address is now refused by name, like the stranger that it cannot be told from. [Two cases](what-a-receiver-cannot-know.md) still need `--sender`, since a receiver that has just started has nothing to keep to.
-If a stranger is the first, it now also keeps the antenna out, where before both were flagged.
+On loopback only this host can send, so rehearsals need nothing. A stored run's receivers must not refuse, since that would lose the sky at an upgrade. So for those that the cluster keeps, the demand is made of a new run's command.
+A capture with only `--station` used to count two hosts as two paths; it now refuses them by name.
 
 ## What was not done
 
@@ -53,4 +56,5 @@ Recordings and packets share the proof, the coding check and the decoder, but `V
 
 Live VDIF that states no rate now reaches its log once a second. `coordinator/runs/rerun_pace` takes the wait between two bursts for a queue, so an audit beside such a run keeps to its least pace.
 `radio/tests/system/packets/audit_of_an_interrupted_night_deletes_none_of_it.py` took 211 s, against 48 s before the proof, and 46 s with `--trust-rate`; one run each, on a busy host.
-It is not mended. To excuse a pause would also excuse those that the audit itself causes, and the live run comes first.
+To excuse a pause would also excuse those that the audit itself causes, and a filter over the last second would answer a second late.
+So a delay that usually swings by over 0.2 s is held against its usual troughs, which a standing queue raises, and its usual peaks, which a new one passes within a second. Any other is judged as before, since the live run comes first.

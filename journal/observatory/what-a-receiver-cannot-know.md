@@ -10,14 +10,12 @@ Each of these inputs is, byte for byte and at the same times, that of two differ
 |---|---|---|---|---|
 | `false_jump` | Second 0, then 50 to 52, then 4, with `--hold 4`. | 0, flags, 50 to 52. Second 4 is lost. | The clock was put right, and then slipped. | The jump was false. |
 | `ahead_of_utc` | Second 0, which agrees with the host's clock, then 50 to 55, then 7. | 0, flags, 7. Six seconds are lost. | The digitiser's clock [went wrong](../bugs/260-stamps-that-jump-ahead.md). | It was put right, and the host's is slow. |
-| `lone_stranger` | Second 0 from one host, and 1 from another, with one station, to a receiver that starts between them and names no sender. | Both. | The antenna has [a new address](../bugs/838-new-address-is-refused.md). | The second host is a stranger. |
-| `rival_from_the_start` | Seconds 0 to 2 from one host, and other samples for 0 from another, with no sender named. | Flags, 1 and 2. | The first host is the stranger: to keep to it would log the wrong antenna beside the right one. | It is the antenna, which loses a second. |
 
 Waiting settles a doubt only if later packets can differ, as they do after [a step back](../bugs/1477-step-back-costs-later-packets.md) or at [a wrong rate](../bugs/1550-short-pipe-of-half-the-rate-succeeds.md).
 A jump gets such a trial, but a false one can outlast any that fits in memory. A larger `--hold` does not lengthen it beyond 5 s, since the whole graph waits meanwhile.
 In a capture, a jump from which the stream comes back is also what files in the wrong order look like, and gives exit code 1.
 
-The others need a word from outside. `--sender` settles the last two, also for a second capture, and a right clock on the host settles `ahead_of_utc`.
+A right clock on the host settles `ahead_of_utc`.
 Where one answer is flags and the other may be samples that are wrong, a receiver that has seen a contradiction gives flags.
 
 ## Samples that nobody can reach
@@ -31,4 +29,4 @@ and every other antenna would lose samples once the disks were full. `--flag-sil
 ## What could be fixed after all
 
 A late antenna [no longer adds flags of its own](../bugs/735-late-antenna-never-returns.md), and a damaged stamp near a recording's end [is left out](../bugs/610-vdif-stray-65-ahead.md) if any frame follows it.
-If none does, `feed` and `receive` ask for `--until`; a source has nobody to ask, and logs that frame. A host that joins a flowing stream [is left out](proven-streams.md#whose-packets).
+If none does, it is logged only on the word of `--until`, also from a source. A stranger is left out, since [a live stream names its senders](proven-streams.md#whose-packets).

@@ -29,6 +29,7 @@ SAMPLES = "import os, sys; b = bytes(x % 100 for x in os.urandom(8192 * 128))\nf
 
 def start_receiver(run, core, stream, rounds):
     command = ["taskset", "-c", core, PROGRAM, "receive", "--dir", run.dir, "dish", "--station", "0", "--listen", GROUP, "--json",
+               "--sender", "0.0.0.0",
                "--first-sample", 0, "--until", rounds, *stream]
     return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 

@@ -4,6 +4,7 @@
 #include "core/checksum.hpp"
 #include "core/suggest.hpp"
 #include "graph/graph_file.hpp"
+#include "linux/cluster/unnamed_senders.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
@@ -171,6 +172,8 @@ int print_graph(const Options& options) {
   plan_array(options, design);
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
+  const std::string refusal = why_receiver_is_refused(Source::from_command(design.source));
+  radio::insist(refusal.empty(), refusal);
   if (options.record) return fmt::print("{}", radio::write_recording(design)), 0;
   const Graph graph = options.products.write(design, catalog);
   const auto correlator = radio::Correlator::in(graph);
@@ -264,7 +267,8 @@ void define_night(CLI::App& app, Options& options) {
   auto* source =
       app.add_option("--source", design.source,
                      "What the cluster starts to supply each antenna, such as 'tidelock receive --listen "
-                     "{239.10.0.1+input}:7148 --station {antenna}'; also with {polarisation}, and the layout's columns")
+                     "{239.10.0.1+input}:7148 --sender {10.8.0.1+antenna}'; also with {polarisation}, and the "
+                     "layout's columns")
           ->type_name("COMMAND")
           ->excludes(simulate);
   app.add_flag_function(

@@ -26,14 +26,14 @@ constexpr double kFastLinkBytesPerSecond = 25e9 / 8;
 
 Intake::Intake(const PacketFlags& flags, bool logs) : flags_(flags) {
   if (flags.listen.empty() && flags.pcap.empty()) throw BadInput("say where the packets are, with --listen or --pcap");
-  lacks_declaration_ = logs && !flags.declaration().names_a_digitiser();
+  lacks_declaration_ = logs && !flags.declaration().names_its_senders();
   if (flags.pcap.empty()) {
     listeners_.emplace(flags.listen, flags.interface);
     return;
   }
   if (file_.emplace(flags.pcap).can_be_read_twice()) lacks_declaration_ = false;
   if (lacks_declaration_) {
-    fmt::print(stderr, "with no --station or --sender, nothing is logged until all of {} has been read\n", flags.pcap);
+    fmt::print(stderr, "with no --sender, nothing is logged until all of {} has been read\n", flags.pcap);
     lacks_declaration_ = !file_->spool();
   }
   capture_.emplace(*file_);
@@ -82,7 +82,8 @@ void Intake::survey() {
     if (heard.empty())
       heard = survey_->tally.complaint.empty() ? "nothing"
                                                : "only packets that are left out because " + survey_->tally.complaint;
-    throw BadInput("say whose packets are the feed's, with --station or --sender; heard " + heard);
+    throw BadInput("say whose packets are the feed's, with --sender HOST, or --station N --sender 0.0.0.0; heard " +
+                   heard);
   }
   radio::insist_on_one_stream(survey_->selector);
   survey_.reset();
@@ -176,6 +177,10 @@ void Intake::read_capture() {
   note_damage_of([&] { receiver_->quarantine().finish(); });
   note_damage_of([&] { receiver_->sequencer().finish(!damage_.empty() || interrupted_ ? 0 : open_below_); });
   const bool is_finished = receiver_->sequencer().unfinished_end() == backlog.end();
+  if (damage_.empty() && !interrupted_ && !is_finished && open_below_ == 0) {
+    damage_ =
+        radio::doubt_about_last_stamp(backlog.end(), receiver_->sequencer().unfinished_end(), backlog.round_bytes());
+  }
   if (damage_.empty() && !interrupted_ && is_finished &&
       (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
     const Round last = radio::divide_up(backlog.end(), backlog.round_bytes());

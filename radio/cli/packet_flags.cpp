@@ -3,6 +3,7 @@
 #include <cmath>
 #include <regex>
 
+#include "linux/streams/stream_places.hpp"
 #include "radio/cli/udp.hpp"
 #include "radio/correlator/utc.hpp"
 #include "radio/packets/vdif_packets.hpp"
@@ -35,6 +36,16 @@ radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::Vdi
   return options;
 }
 
+// This host, if no other can reach those addresses. The kernel may give a group's packets any address of the host's.
+std::vector<radio::IpAddress> local_senders(const std::string& listen, const std::string& interface) {
+  const std::vector<radio::UdpAddress> addresses = udp_addresses_of(listen);
+  if (std::ranges::all_of(addresses, &radio::IpAddress::is_loopback, &radio::UdpAddress::host))
+    return {ip_address_of("127.0.0.1"), radio::IpAddress().next()};
+  if (interface == "lo" && std::ranges::all_of(addresses, &radio::IpAddress::is_group, &radio::UdpAddress::host))
+    return {radio::IpAddress()};
+  return {};
+}
+
 }  // namespace
 
 CLI::Validator station_letters() {
@@ -51,6 +62,10 @@ radio::Declaration PacketFlags::declaration() const {
   for (const std::string& sender : senders) stream.senders.push_back(ip_address_of(sender));
   if (!to.empty() || !listen.empty()) stream.addresses = udp_addresses_of(to.empty() ? listen : to);
   if (port) stream.addresses = {{.port = *port}};
+  if (senders.empty() && station && !listen.empty()) stream.senders = local_senders(listen, interface);
+  // Only a run from before senders were named can give the cluster's receivers none, and it must go on hearing.
+  const bool is_the_clusters = std::getenv(kStreamVariable) != nullptr;  // NOLINT(*mt-unsafe)
+  if (stream.senders.empty() && is_the_clusters) stream.senders = {radio::IpAddress()};
   return stream;
 }
 
@@ -65,7 +80,8 @@ void PacketFlags::add_to(CLI::App& app) {
   auto* file = app.add_option("--pcap", pcap, "Or a capture of them")->type_name("FILE")->excludes(live);
   app.add_option("--station", station, "Take only those with this station's or digitiser's number")
       ->transform(station_letters());
-  app.add_option("--sender", senders, "Take only those from these hosts; 0.0.0.0 is any")
+  app.add_option("--sender", senders, "Take only those from these hosts; 0.0.0.0 is any. Live packets need it")
+      ->envname("TIDELOCK_SENDER")
       ->type_name("HOST[,...]")
       ->delimiter(',')
       ->allow_extra_args(false);

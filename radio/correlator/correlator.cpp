@@ -35,7 +35,7 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
       throw BadInput(fmt::format("'{}' has input {}; number the filter banks 0, 1, 2, ...", node.name, input));
     }
     correlator.inputs[input] = {graph.nodes[origin_of(graph, id)].name, id, position_of(setup),
-                                static_cast<std::uint16_t>(known_as(setup))};
+                                static_cast<std::uint16_t>(known_as(setup)), value_or(setup, "delay_rate", 0.0)};
     correlator.observation = Observation::from(setup);
     correlator.real = setup.get<bool>("real");
     const std::size_t channels = transform_channels(setup);

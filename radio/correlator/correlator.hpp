@@ -16,6 +16,7 @@ struct Input {
   NodeId filter_bank = 0;
   Vector position = {};
   std::optional<std::uint16_t> known_as;  // By corrections; otherwise, by its place.
+  double delay_rate = 0;                  // The layout's.
 };
 
 struct Beam {

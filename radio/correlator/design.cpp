@@ -50,11 +50,16 @@ std::vector<std::string> Design::input_names() const {
   return names;
 }
 
-std::size_t Design::geometric_delay() const {
-  double furthest = 0;
-  for (const Station& antenna : layout)
-    furthest = std::max(furthest, std::sqrt(dot(antenna.position, antenna.position)));
-  return static_cast<std::size_t>(furthest / kLightSpeed * observation.bandwidth_hz) + 1;
+std::size_t Design::layout_delay() const {
+  double most_s = 0;
+  for (const Station& antenna : layout) {
+    const double geometric_s = std::sqrt(dot(antenna.position, antenna.position)) / kLightSpeed;
+    for (const auto& [delay_s, rate] : antenna.late) {
+      const double last_s = rate == 0 ? 0 : delay_s + rate * observation.lasts_seconds();
+      most_s = std::max(most_s, geometric_s + std::max(std::abs(delay_s), std::abs(last_s)));
+    }
+  }
+  return static_cast<std::size_t>(most_s * observation.bandwidth_hz) + 1;
 }
 
 double Design::beam_reach_deg() const {

@@ -82,7 +82,7 @@ struct Design {
   std::optional<double> latency_s;  // The sum of the delays on the longest path; see spans.hpp.
 
   std::vector<std::string> input_names() const;
-  std::size_t geometric_delay() const;  // The most that any antenna can have, in samples.
+  std::size_t layout_delay() const;  // The most that any antenna can have, by its place and its cables, in samples.
   // How far phases alone can move a beam from the centre of a scan, before it could lose 2% of its power.
   double beam_reach_deg() const;
   Transform transform() const { return choose_transform(channels, frame_bytes, zoom, observation, real); }

@@ -39,7 +39,9 @@ void check_fringes(const Correlator& correlator, double extra_rate) {
   const Observation& observation = correlator.observation;
   const double top_hz = observation.frequency_hz + observation.bandwidth_hz / (correlator.real ? 1 : 2);
   const double speed = longest_baseline_m(correlator, true) * largest_cosine(correlator) * kEarthRadiansASecond;
-  const double fringe_hz = (speed / kLightSpeed + std::abs(extra_rate)) * top_hz;
+  const auto [slowest, fastest] = std::ranges::minmax(correlator.inputs, {}, &Input::delay_rate);
+  const double rate = std::abs(extra_rate) + fastest.delay_rate - slowest.delay_rate;
+  const double fringe_hz = (speed / kLightSpeed + rate) * top_hz;
   const auto loss = [&](double width_hz) { return shift_loss(correlator.taps, fringe_hz / width_hz); };
   const double width_hz = correlator.channel_width_hz();
   if (loss(width_hz) <= kMostLoss) return;

@@ -91,7 +91,7 @@ class Writer {
     return division_.time_slices == 1 ? "" : fmt::format(", time_slices = {}", division_.time_slices);
   }
 
-  std::size_t max_delay() const { return design_.geometric_delay() + design_.spare_delay; }
+  std::size_t max_delay() const { return design_.layout_delay() + design_.spare_delay; }
 
   std::string head() const {
     const Observation& shared = design_.observation;
@@ -135,8 +135,11 @@ class Writer {
   // An antenna's polarisation, its filter bank, and the user's stages on either side of that.
   Node add_input(std::size_t input) {
     const std::string& name = names_[input];
-    const std::string place = fmt::format("input = {}, position = [{}]", input,
-                                          fmt::join(design_.layout[input / design_.polarisations].position, ", "));
+    const Station& antenna = design_.layout[input / design_.polarisations];
+    const SignalDelay& late = antenna.late[input % design_.polarisations];
+    std::string place = fmt::format("input = {}, position = [{}]", input, fmt::join(antenna.position, ", "));
+    if (late.delay_s != 0) place += fmt::format(", delay = {:.16e}", late.delay_s);
+    if (late.rate != 0) place += fmt::format(", delay_rate = {:.16e}", late.rate);
     if (design_.simulated) {
       node(name, "sky",
            fmt::format("{}, polarisation = {}, beam = {}, seed = {}", place, input % design_.polarisations,
@@ -144,8 +147,7 @@ class Writer {
     } else {
       node(name, "input", "");
       if (!design_.source.empty()) {
-        const std::string command = source_of_input(design_.source, input, design_.polarisations,
-                                                    design_.layout[input / design_.polarisations]);
+        const std::string command = source_of_input(design_.source, input, design_.polarisations, antenna);
         const bool is_receiver = tidelock::Source::from_command(command).kind == SourceKind::receiver;
         nodes_ += fmt::format("{} = {}\n", is_receiver ? "receiver" : "source", as_toml(command));
       }

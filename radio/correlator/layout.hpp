@@ -9,10 +9,17 @@
 
 namespace tidelock::radio {
 
+// How late a signal arrives in round 0, beyond geometry, and by how many seconds a second that grows.
+struct SignalDelay {
+  double delay_s = 0;
+  double rate = 0;
+};
+
 struct Station {
   std::string name;
   Vector position;                                  // Metres east, north and up.
   std::map<std::string, std::string> columns = {};  // All that its line of the layout file says, by title.
+  std::array<SignalDelay, 2> late = {};             // By polarisation.
 };
 using Layout = std::vector<Station>;
 

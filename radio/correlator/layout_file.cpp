@@ -38,9 +38,59 @@ constexpr const char* kRemedy =
 constexpr double kLargestDishM = 600;
 const Column kDiameter = {{"diameter", "diam", "dishdiam", "dishdiameter"}, kMetres};
 
+// A column of delays or rates is for both polarisations, unless an x or a y follows its name.
+struct Quantity {
+  std::vector<std::string> names;
+  std::map<std::string, double> units;
+
+  Column column(const std::string& polarisation) const {
+    Column titled;
+    for (const auto& [unit, scale] : units) {
+      for (const std::string& name : names) titled.titles.push_back(name + polarisation + unit);
+    }
+    return titled;
+  }
+
+  std::optional<double> in(const Row& row, const std::string& polarisation) const {
+    if (!row.find(column(polarisation))) return std::nullopt;
+    for (const auto& [unit, scale] : units) {
+      if (const auto cell = row.find(Quantity{names, {{unit, scale}}}.column(polarisation))) {
+        insist(!cell->empty(), "it has an empty cell; fill that in, or use one separator between values");
+        return number_in<double>(*cell) * scale;
+      }
+    }
+    return std::nullopt;
+  }
+
+  double of(const Row& row, std::size_t polarisation) const {
+    const std::optional<double> own = in(row, polarisation == 0 ? "x" : "y");
+    const std::optional<double> both = in(row, "");
+    insist(!own || !both, fmt::format("give a {} for each polarisation, or one for both", names[0]));
+    return own.value_or(both.value_or(0));
+  }
+};
+const Quantity kDelay = {{"delay"}, {{"s", 1}, {"ms", 1e-3}, {"us", 1e-6}, {"ns", 1e-9}, {"ps", 1e-12}}};
+const Quantity kRate = {{"rate", "delayrate"}, {{"ss", 1}, {"uss", 1e-6}, {"nss", 1e-9}, {"pss", 1e-12}}};
+
+std::array<SignalDelay, 2> delays_in(const Row& row) {
+  constexpr double kMostDelaySeconds = 1e-3;  // A fibre of 200 km. More is likely to be in another unit.
+  constexpr double kMostRate = 1e-8;
+  std::array<SignalDelay, 2> late;
+  if (std::ranges::none_of(row.titles, [](const auto& t) { return t.starts_with("delay") || t.starts_with("rate"); }))
+    return late;
+  for (std::size_t polarisation = 0; polarisation < late.size(); ++polarisation) {
+    late[polarisation] = {kDelay.of(row, polarisation), kRate.of(row, polarisation)};
+    insist(std::abs(late[polarisation].delay_s) <= kMostDelaySeconds && std::abs(late[polarisation].rate) <= kMostRate,
+           "keep a delay within 1 ms, and a rate within 10 ns a second; check the unit in the header");
+  }
+  return late;
+}
+
 std::vector<Column> known_columns() {
   std::vector<Column> known = kNames;
   known.push_back(kDiameter);
+  for (const char* polarisation : {"", "x", "y"})
+    known.insert(known.end(), {kDelay.column(polarisation), kRate.column(polarisation)});
   known.push_back({{"beamid", "mount"}});
   known.push_back({{"address", "sender", "station"}, {"x", "y"}});  // For --source.
   for (const Axes& axes : kAxes) std::ranges::copy(axes.columns, std::back_inserter(known));
@@ -95,7 +145,7 @@ class LayoutReader {
     if (!has_header_) give_titles(row);
     is_pyuvdatas_ = has_header_ && row.titles.size() == 5 && row.find(kNames.front()) && row.find(kNames.back());
     places_.push_back(place_in(row));
-    Station antenna = {.name = name_in(row)};
+    Station antenna = {.name = name_in(row), .late = delays_in(row)};
     for (std::size_t at = 0; at < row.cells.size(); ++at) antenna.columns[row.titles[at]] = row.cells[at];
     file_.antennas.push_back(std::move(antenna));
     for (const std::string& title : row.titles) {
@@ -275,7 +325,14 @@ LayoutFile parse_layout(const std::string& text, const std::string& path, std::o
               notes);
   table.for_each_row([&](const Row& row) { reader.add(row); });
   if (!reader.is_stated()) table.allow_defaults();
-  return naming(path, [&] { return std::move(reader).finish(); });
+  LayoutFile file = naming(path, [&] { return std::move(reader).finish(); });
+  for (const std::string& title : file.other_titles) {
+    insist(notes == Notes::ignored || (title.find("delay") == std::string::npos && !title.starts_with("rate")),
+           fmt::format("{}: the column '{}' would not be applied; give it a title with its unit, such as delay_ns, "
+                       "delay_x_s or rate_ps_s, or pass it over with --ignore-notes",
+                       path, title));
+  }
+  return file;
 }
 
 }  // namespace tidelock::radio

@@ -15,7 +15,7 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
   const std::string& before = graph.nodes[graph.links[node.inputs[0]].from].stage;
   insist(before != "sky", "the run's antennas were simulated, so no voltages were logged; run another graph instead");
   insist(before == "input" && !graph.nodes[graph.links[node.links.at(0)].to].from_plugin &&
-             setup.get<double>("gain") == 1 && setup.get<double>("phase") == 0 && setup.get<double>("delay") == 0,
+             setup.get<double>("gain") == 1 && setup.get<double>("phase") == 0,
          fmt::format("'{}' has stages of your own beside it, or corrections that were edited in; write the new graph "
                      "yourself, and give it to `replay --graph`",
                      node.name));
@@ -23,13 +23,16 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
     range.input = static_cast<std::uint16_t>(design.known_as.size());
     design.gains.push_back(range);
   }
+  const std::size_t input = design.known_as.size();
+  design.layout[input / design.polarisations].late[input % design.polarisations] = {setup.get<double>("delay"),
+                                                                                    value_or(setup, "delay_rate", 0.0)};
   design.gain_channels = gain_channels(setup);
   design.known_as.push_back(known_as(setup));
   design.kurtosis_sigmas = value_or(setup, "kurtosis", 0.0);
   design.kept_lines_hz = value_or(setup, "keep_lines", std::vector<double>{});
   design.lacks_its_lines = value_or<std::int64_t>(setup, "line_blocks", 0) > 0;
   const std::size_t max_delay = setup.get("max_delay");
-  design.spare_delay = max_delay - std::min(max_delay, design.geometric_delay());
+  design.spare_delay = max_delay - std::min(max_delay, design.layout_delay());
 }
 
 }  // namespace
@@ -84,7 +87,7 @@ void keep_antennas(Design& design, const std::vector<std::string>& names) {
       design.known_as.push_back(whole.known_as[input]);
     }
   }
-  design.spare_delay += whole.geometric_delay() - design.geometric_delay();
+  design.spare_delay += whole.layout_delay() - design.layout_delay();
 }
 
 }  // namespace tidelock::radio

@@ -1,6 +1,7 @@
 #include "radio/correlator/table.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 namespace tidelock::radio {
 namespace {
@@ -61,7 +62,8 @@ Cells Row::in_order(std::span<const Column> columns, std::size_t needed) const {
 
 std::string title_of(const std::string& text) {
   std::string title;
-  for (const unsigned char letter : text) {
+  for (const unsigned char letter :
+       boost::replace_all_copy(boost::replace_all_copy(text, "\u00B5", "u"), "\u03BC", "u")) {
     if (std::isalnum(letter) != 0) title += static_cast<char>(std::tolower(letter));
   }
   return title;

@@ -34,7 +34,7 @@ struct Row {
   std::vector<std::string> in_order(std::span<const Column> columns, std::size_t needed) const;
 };
 
-// Its letters and digits, in lower case: "East (m)" and "east_m" are both "eastm".
+// Its letters and digits, in lower case: "East (m)" and "east_m" are both "eastm". The sign for micro is a u.
 std::string title_of(const std::string& text);
 bool begins_as_number(const std::string& cell);
 std::vector<std::string> without_empty(std::vector<std::string> cells);

@@ -17,6 +17,8 @@ bool IpAddress::is_ipv4() const { return *this == of(std::as_bytes(std::span(byt
 
 bool IpAddress::is_any() const { return *this == IpAddress() || *this == of({}); }
 
+bool IpAddress::is_loopback() const { return is_ipv4() ? bytes[12] == 127 : *this == IpAddress().next(); }
+
 IpAddress IpAddress::next() const {
   IpAddress address = *this;
   for (auto byte = address.bytes.rbegin(); byte != address.bytes.rend() && ++*byte == 0;) ++byte;

@@ -13,6 +13,8 @@ struct IpAddress {
   static IpAddress of(ByteView four_or_sixteen);
   bool is_ipv4() const;
   bool is_any() const;  // 0.0.0.0 or ::
+  bool is_loopback() const;
+  bool is_group() const { return is_ipv4() ? bytes[12] >> 4 == 14 : bytes[0] == 0xFF; }
   IpAddress next() const;
   std::string text() const;
   auto operator<=>(const IpAddress&) const = default;

@@ -4,7 +4,6 @@
 
 #include "radio/packets/omissions.hpp"
 #include "radio/packets/quarantine.hpp"
-#include "radio/packets/senders.hpp"
 
 namespace tidelock::radio {
 
@@ -41,14 +40,11 @@ class Receiver {
 
   // Throws BadInput if a capture cannot be followed any further.
   void take(const Datagram& datagram) {
-    const bool names_no_sender = options_.live && selector_.declaration().senders.empty();
-    if (names_no_sender && !senders_.admits(datagram, tally_)) return;
     selector_.note_position(quarantine_.reached());
     const std::uint64_t malformed = tally_.malformed;
     std::optional<Samples> samples = selector_.take(datagram, tally_);
     if (!options_.live && samples) omissions_.note_read(*samples);
     if (!options_.live && tally_.malformed > malformed) omissions_.note_malformed(datagram);
-    if (names_no_sender) note_sender(samples);
     if (!samples) quarantine_.add({}, datagram.arrival);
     if (!options_.live) insist_on_one_stream(selector_);
     if (!samples) return;
@@ -68,18 +64,8 @@ class Receiver {
   std::string advice() const { return selector_.format().advice(); }
 
  private:
-  void note_sender(const std::optional<Samples>& samples) {
-    if (selector_.disputed() || selector_.has_two_streams()) return senders_.note_contradiction();
-    if (!samples || samples->values.empty()) return;
-    const auto ahead = static_cast<double>(samples->end() - backlog_.end());
-    const double rate = samples->bytes_per_s != 0 ? static_cast<double>(samples->bytes_per_s) : bytes_per_s();
-    if (ahead > 0 && ahead < rate * to_seconds(options_.sequence.hold))
-      senders_.note_flow(samples->origin.sender, static_cast<double>(samples->size) / rate);
-  }
-
   ReceiverOptions options_;
   Selector selector_;
-  Senders senders_;
   Tally tally_;
   Omissions omissions_{selector_};
   Backlog backlog_;

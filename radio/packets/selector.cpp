@@ -68,10 +68,11 @@ Selector::Heard& Selector::note_origin(const Origin& origin) {
   return heard_[origin] = {.source = source};
 }
 
-// A station may be heard by several paths, and a digitiser that is named may send to any of its declared addresses.
+// A station may be heard from all the senders that are named, and a digitiser that is named may send to any of its
+// declared addresses.
 bool Selector::count_as_one(const Origin& one, const Origin& other) const {
   const bool names_addresses = declaration_.addresses.size() > (declaration_.names_a_digitiser() ? 0 : 1);
-  return one.station == other.station && (one.sender == other.sender || declaration_.names_a_digitiser()) &&
+  return one.station == other.station && (one.sender == other.sender || declaration_.names_its_senders()) &&
          (one.destination == other.destination || names_addresses);
 }
 

@@ -23,6 +23,8 @@ struct Declaration {
     return std::ranges::any_of(addresses, [&](const UdpAddress& address) { return address.covers(destination); });
   }
   bool names_a_digitiser() const { return (!senders.empty() && !senders.front().is_any()) || station.has_value(); }
+  // Any host can send any station's number, so only this shows a stranger that is alone on the address.
+  bool names_its_senders() const { return !senders.empty() && names_a_digitiser(); }
   bool is_complete() const {  // No two origins can fit it.
     return senders.size() == 1 && !senders.front().is_any() && station && !addresses.empty() &&
            !addresses.front().host.is_any();

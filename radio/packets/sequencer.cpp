@@ -266,13 +266,14 @@ void Sequencer::settle(Time now) {
     drop(waiting_, std::prev(waiting_.packets.end()));
 }
 
-// That may have a packet that was overtaken, unless the user has said where the stream ends. Even then, nothing bears
-// out the stamp of a last packet that follows a gap, unless it is of the very round that the user has named.
+// That may have a packet that was overtaken, unless the user has said where the stream ends, or it is a source's. Even
+// then, nothing bears out the stamp of a last packet that follows a gap, unless the user has named its very round.
 bool Sequencer::awaits_next_file(const Waiting& first) const {
   const auto round_of = [&](Position end) { return divide_up(end, backlog_.round_bytes()); };
-  if (round_of(newest_ + first.samples.size) >= open_below_ || !(has_begun() || has_repeats_) || is_far(first.samples))
-    return false;
-  if (options_.end == kFar) return heard_at_ - std::max(latest_, first.arrival) < options_.patience;
+  if (!open_below_ || !(has_begun() || has_repeats_) || is_far(first.samples)) return false;
+  const bool has_next_file = open_below_ > 0;
+  if (has_next_file && round_of(newest_ + first.samples.size) >= open_below_) return false;
+  if (has_next_file && options_.end == kFar) return heard_at_ - std::max(latest_, first.arrival) < options_.patience;
   return waiting_.packets.size() == 1 && first.arrival >= latest_ &&
          round_of(first.samples.end()) < round_of(options_.end);
 }

@@ -54,7 +54,7 @@ class Sequencer {
   std::size_t hold_bytes() const { return options_.hold_bytes(); }
   bool wants(const Samples& samples) const { return samples.end() > first_ && samples.position < options_.end; }
   // The capture has ended. If that is below the round `open_below`, what only the next file or the user can settle is
-  // left unfinished.
+  // left unfinished. With 0 there is no next file.
   void finish(Round open_below = 0);
   // Of all that it has been given, with what is waiting for those.
   Position unfinished_end() const { return std::max(unfinished_end_, backlog_.end()); }
@@ -134,7 +134,7 @@ class Sequencer {
   Tally& tally_;
   Position first_;
   Position passed_ = 0;
-  Round open_below_ = 0;
+  std::optional<Round> open_below_;  // Once a capture has ended.
   Position unfinished_end_ = 0;
   bool has_repeats_ = false;
   RoundSet missing_;  // Of a capture, by bytes.

@@ -4,13 +4,13 @@
 //   ports   Cell[some channels], or a slice of their time: see scatter.hpp
 //   params  those of an Observation and a Schedule; `position`; `input`, the number that corrections know it by; `lag`;
 //           `taps`; `time_slices`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and
-//           what holds until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first
-//           channel, a last channel, a gain and a phase for each of any number of ranges; `orders`: see orders.hpp;
-//           `moving_window`, which very few channels need: the window then follows the remainder of the delay too;
-//           `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if corrections
-//           know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band otherwise
-//           than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `keep_lines`, the
-//           lowest and highest frequency of each range that it leaves alone; `short_windows`: see kurtosis.hpp;
+//           what holds until a correction changes it: `gain`, `phase`, `delay`, `delay_rate`, and `bandpass`, which has
+//           a first channel, a last channel, a gain and a phase for each of any number of ranges; `orders`: see
+//           orders.hpp; `moving_window`, which very few channels need: the window then follows the remainder of the
+//           delay too; `cell_rounds`: see cells.hpp; `zoom`, the first channel to keep and how many; `known_as`, if
+//           corrections know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band
+//           otherwise than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `keep_lines`,
+//           the lowest and highest frequency of each range that it leaves alone; `short_windows`: see kurtosis.hpp;
 //           `restore_clipped`: see polyphase.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
@@ -42,10 +42,11 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
   std::vector<Correction> corrections = {{.fields = Correction::kGain | Correction::kPhase | Correction::kDelay,
                                           .gain = setup.get<double>("gain"),
                                           .phase_deg = setup.get<double>("phase"),
-                                          .delay_s = setup.get<double>("delay")}};
+                                          .delay_s = setup.get<double>("delay"),
+                                          .delay_rate = value_or(setup, "delay_rate", 0.0)}};
   std::ranges::copy(bandpass_of(setup), std::back_inserter(corrections));
   require(std::ranges::all_of(corrections, &Correction::in_range),
-          "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
+          "keep gain within 0 to 1e6, phase within 360 degrees, delay within 1 s and delay_rate within 0.001");
   return corrections;
 }
 
@@ -433,6 +434,7 @@ StageType filter_bank_type() {
       {"gain", Kind::real, 1.0},
       {"phase", Kind::real, 0.0},
       {"delay", Kind::real, 0.0},
+      {"delay_rate", Kind::real, 0.0},
       {"bandpass", Kind::reals, std::vector<double>{}},
       orders_parameter()};
   return {.name = "filter_bank",

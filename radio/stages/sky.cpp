@@ -6,7 +6,8 @@
 //           right ascension, declination and Stokes I, Q, U and V for each, where a flux of 1 is as strong as the
 //           receiver's noise; `beam`, how many degrees from the centre of the scan it hears; `seed`, the same for all
 //           antennas; `input`, different for each; `pulses`, as right ascension, declination, flux, the seconds at
-//           which it reaches the site at the top of the band, and a dispersion measure, for each
+//           which it reaches the site at the top of the band, and a dispersion measure, for each; `delay` and
+//           `delay_rate`, by which its cables and clock make it late
 //
 // A source is white noise that is a function of time alone, so every antenna can compute the same wave by itself, and
 // the stage has no state. The wave is then shifted, in time and in phase, by the antenna's geometric advance.
@@ -117,6 +118,8 @@ class Sky : public Stage {
         beam_deg_(setup.get<double>("beam")),
         sources_(sources_of(setup)),
         pulses_(pulses_of(setup)),
+        delay_s_(value_or(setup, "delay", 0.0)),
+        delay_rate_(value_or(setup, "delay_rate", 0.0)),
         seed_(setup.get("seed")),
         input_(setup.get("input")),
         count_(setup.port_bytes[0] / sizeof(Sample)),
@@ -130,8 +133,8 @@ class Sky : public Stage {
     const Earth before = earth_at(step.round);
     const Earth after = earth_at(step.round + 1);
     const auto advance_of = [&](const Vector& direction) {
-      const double first = dot(position_, before.apparent(direction)) / kLightSpeed;
-      const double last = dot(position_, after.apparent(direction)) / kLightSpeed;
+      const double first = dot(position_, before.apparent(direction)) / kLightSpeed - delay_at(step.round);
+      const double last = dot(position_, after.apparent(direction)) / kLightSpeed - delay_at(step.round + 1);
       return Advance{first, (last - first) / static_cast<double>(count_)};
     };
     for (const Pulse& pulse : pulses_) {
@@ -153,9 +156,9 @@ class Sky : public Stage {
  private:
   static Planes planes(std::vector<float>& both) { return {both.data(), both.data() + both.size() / 2}; }
 
-  Earth earth_at(Round round) const {
-    return {observation_, site_, static_cast<double>(round * count_) / observation_.bandwidth_hz};
-  }
+  double seconds_at(Round round) const { return static_cast<double>(round * count_) / observation_.bandwidth_hz; }
+  Earth earth_at(Round round) const { return {observation_, site_, seconds_at(round)}; }
+  double delay_at(Round round) const { return delay_s_ + delay_rate_ * seconds_at(round); }
 
   // `first` is a multiple of kBlock. The kernel counts in 32 bits, so each 2^32 samples have a key of their own.
   void make_noise(std::uint64_t stream, std::uint64_t first, std::size_t count, Planes to) const {
@@ -239,6 +242,8 @@ class Sky : public Stage {
   const double beam_deg_;
   const std::vector<PointSource> sources_;
   const std::vector<Pulse> pulses_;
+  const double delay_s_;
+  const double delay_rate_;
   const std::uint64_t seed_;
   const std::uint64_t input_;
   const std::size_t count_;
@@ -253,6 +258,8 @@ void check(const Setup& setup) {
   position_of(setup);
   scans_of(setup);
   sources_of(setup);
+  require(std::abs(value_or(setup, "delay", 0.0)) <= 1 && std::abs(value_or(setup, "delay_rate", 0.0)) <= 1e-3,
+          "keep delay within 1 s, and delay_rate within 0.001");
   require(setup.get<double>("beam") > 0, "give the beam's radius in degrees");
   for (const std::size_t bytes : setup.port_bytes) {
     require(bytes == setup.port_bytes[0] && bytes % (kBlock * sizeof(Sample)) == 0,
@@ -273,6 +280,8 @@ StageType sky_type() {
                                       {"sources", Kind::reals},
                                       {"pulses", Kind::reals, std::vector<double>{}},
                                       {"beam", Kind::real, 180.0},
+                                      {"delay", Kind::real, 0.0},
+                                      {"delay_rate", Kind::real, 0.0},
                                       {"seed", Kind::integer, 0, 0, UINT32_MAX},
                                       {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1}};
   return {.name = "sky",

@@ -2,7 +2,7 @@
 //
 // Noise crowds around zero. Read with the wrong sign bit it crowds at both ends instead, and with the wrong zero for 4
 // bits its mean is half a step off. Samples that are no noise, such as a muted digitiser's, show neither, so the check
-// goes on until it has seen some that are.
+// goes on until it has seen some that are. With 1 bit the wrong coding only changes the sign, which nothing shows.
 #pragma once
 
 #include <array>
@@ -24,7 +24,11 @@ class CodingCheck {
 
  private:
   enum class State : std::uint8_t { first_look, looking_on, sound };
+  enum class Finding : std::uint8_t { too_few, not_sound, sound };
 
+  Finding judge(std::uint32_t bits);
+  Finding judge_two_bits();
+  Finding blame_the_sign();
   std::int64_t count_between(int lowest, int highest) const;
 
   bool twos_complement_;

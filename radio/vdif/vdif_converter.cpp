@@ -38,6 +38,13 @@ std::int64_t start_by_default(const VdifOptions& options, const VdifHeader& firs
                   fmt::gmtime(static_cast<std::time_t>(first.unix_time()))));
 }
 
+std::string doubt_about_last_stamp(Position settled, Position end, std::size_t round_bytes) {
+  return fmt::format(
+      "the input's last frame follows a gap, and is left out since nothing bears out its stamp; if that is right, give "
+      "--until {}, and if it is damaged, --until {}",
+      divide_up(end, round_bytes), divide_up(settled, round_bytes));
+}
+
 VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
     : options_(options),
       decoder_(options.choice),
@@ -109,6 +116,8 @@ void VdifConverter::vouch() const {
         "the input is out of order: frames came far from their time and were left out, the first for round {}",
         *round));
   }
+  if (!options_.vouches_below && !done() && !held_.empty())
+    throw BadInput(doubt_about_last_stamp(next_, held_end(), options_.round_bytes));
   if (const Round last = next_ / options_.round_bytes;
       next_ % options_.round_bytes != 0 || (!done() && !held_.empty())) {
     throw BadInput(
@@ -138,14 +147,15 @@ Position VdifConverter::held_end() const {
   return held_.empty() ? next_ : held_.rbegin()->first + std::ssize(held_.rbegin()->second.values);
 }
 
-// That may have a frame that was overtaken, unless the user has said where the stream ends. Even then, nothing bears
-// out the stamp of a last frame that follows a gap, unless it is of the very round that the user has named.
+// That may have a frame that was overtaken, unless the user has said where the stream ends, or it is a source's. Even
+// then, nothing bears out the stamp of a last frame that follows a gap, unless the user has named its very round.
 bool VdifConverter::awaits_next_file() const {
   const auto& [position, first] = *held_.begin();
   const Round end = divide_up(held_end(), options_.round_bytes);
-  if (end >= options_.vouches_below.value_or(0) || (next_ == first_ && !has_skipped_) || position <= next_)
+  if (end >= options_.vouches_below.value_or(kForever) || (next_ == first_ && !has_skipped_) || position <= next_)
     return false;
-  return !options_.until || (held_.size() == 1 && first.overtaken == 0 && end < *options_.until);
+  if (options_.vouches_below && !options_.until) return true;
+  return held_.size() == 1 && first.overtaken == 0 && end < options_.until.value_or(kForever);
 }
 
 void VdifConverter::place_the_rest() {

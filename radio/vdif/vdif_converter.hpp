@@ -44,6 +44,9 @@ struct VdifOptions {
 // The start that a stream's first valid frame implies. Throws BadInput if it had to be given.
 std::int64_t start_by_default(const VdifOptions& options, const VdifHeader& first);
 
+// For input that is logged up to `settled`, and then has a gap and one last frame that ends at `end`.
+std::string doubt_about_last_stamp(Position settled, Position end, std::size_t round_bytes);
+
 inline constexpr double kLongestOutageSeconds = 7 * 86400;  // That the wall clock alone can vouch for.
 
 class VdifConverter {

@@ -42,7 +42,7 @@ constexpr Example kExamples[] = {
     {"read", "tidelock read --etcd http://etcd0:2379 --key key out --follow | sha256sum"},
     {"rebalance", "tidelock rebalance --etcd http://etcd0:2379 --key key"},
     {"receivers", "tidelock receivers --dir /data/tidelock"},
-    {"receive", "tidelock receive --dir night ant0 --listen 0.0.0.0:7148 --station 0"},
+    {"receive", "tidelock receive --dir night ant0 --listen 0.0.0.0:7148 --sender 10.8.0.1"},
     {"receive",
      "tidelock receive --dir night m000h --format spead --listen 239.10.0.8+7:7148 --sender 10.8.0.1 --sync-time "
      "1803891600"},

@@ -4,28 +4,16 @@
 #include <regex>
 #include <vector>
 
+#include "core/receiver_command.hpp"
+
 namespace tidelock {
-namespace {
-
-// Quotes are not heeded, so that the words of `sh -c '...'` are found too.
-std::vector<std::string> words_of(const std::string& command) {
-  constexpr std::string_view kBetweenWords = " \t\r\n\\'\"=;&|()";
-  std::vector<std::string> words;
-  for (std::size_t end = 0, at = 0; (at = command.find_first_not_of(kBetweenWords, end)) != std::string::npos;) {
-    end = command.find_first_of(kBetweenWords, at);
-    words.push_back(command.substr(at, end - at));
-  }
-  return words;
-}
-
-}  // namespace
 
 // The loss of a machine flags up to 0.55 s of a stream that only it hears. Every machine can hear a multicast group.
 // For any other stream a standby is off, since a second machine may not get it; turn it on if one does. See
 // journal/observatory/sources.md.
 Source Source::from_command(std::string command) {
   static const std::regex kGroup(R"((22[4-9]|23\d)\.|\[ff[\da-f]{2}:)", std::regex::icase);
-  const std::vector<std::string> words = words_of(command);
+  const std::vector<std::string> words = words_of_command(command);
   const auto listens_to_group = [](const std::string& option, const std::string& address) {
     return option == "--listen" && std::regex_search(address, kGroup, std::regex_constants::match_continuous);
   };

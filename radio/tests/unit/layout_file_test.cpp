@@ -31,6 +31,25 @@ TEST(LayoutFile, IsTheSameHoweverItWasSaved) {
   }
 }
 
+TEST(LayoutFile, DelaysAndRatesAreReadInTheirUnitsForOnePolarisationOrBoth) {
+  const auto late = [](const std::string& titles, const std::string& cells) {
+    return parse_layout("name,east_m,north_m,up_m," + titles + "\na,0,0,0," + cells + "\n", "f").antennas[0].late;
+  };
+  for (const auto& [title, cell] :
+       {std::pair{"delay_s", "-2.5e-7"}, {"Delay (ns)", "-250"}, {"delay [\u00B5s]", "-.25"}}) {
+    for (const SignalDelay& each : late(title, cell)) EXPECT_DOUBLE_EQ(each.delay_s, -2.5e-7) << title;
+  }
+  const auto [x, y] = late("delay_x_ns,delay_y_ps,Rate (ps/s)", "3,4,5");
+  EXPECT_DOUBLE_EQ(x.delay_s, 3e-9);
+  EXPECT_DOUBLE_EQ(y.delay_s, 4e-12);
+  EXPECT_DOUBLE_EQ(x.rate, 5e-12);
+  EXPECT_EQ(x.rate, y.rate);
+  for (const char* title : {"delay", "delay_m", "cable_delay_ns", "rate", "delay_x", "delay_s", "rate_s_s"})
+    EXPECT_THROW(late(title, "12"), BadInput) << title;
+  for (const char* titles : {"delay_ns,delay_x_ns", "delay_ns,delay_ps"}) EXPECT_THROW(late(titles, "1,2"), BadInput);
+  EXPECT_THROW(late("delay_ns,diameter_m", ",2"), BadInput);
+}
+
 // At latitude and longitude 0, X is up, Y east and Z north.
 TEST(LayoutFile, OtherFramesAreTurnedToEastNorthAndUp) {
   for (const char* text : {

@@ -410,8 +410,8 @@ TEST_F(Packets, NorIsTheOneThatLeadsWhenTheReceiverStarts) {
   EXPECT_EQ(ready(), 502);
 }
 
-TEST_F(Packets, AHostThatJoinsAFlowingStreamIsLeftOutBesideItAndInItsSilence) {
-  stream(0, 1000);
+TEST_F(Packets, AHostThatIsNotNamedIsLeftOutBesideTheStreamAndInItsSilence) {
+  start(0, {{host(1)}, 0}), stream(0, 1000);
   for (Position number = 1000; number < 3000; ++number) {
     wait(1ms), sender = host(2), send(number, 111), sender = host(1);
     if (number < 2000) send(number);
@@ -422,13 +422,13 @@ TEST_F(Packets, AHostThatJoinsAFlowingStreamIsLeftOutBesideItAndInItsSilence) {
   EXPECT_EQ(flagged().size(), 1000);
 }
 
-TEST_F(Packets, UnlessItIsNamedOrHasShownItselfAnotherPath) {
+TEST_F(Packets, UnlessItIsNamed) {
   for (const Declaration& declared : {Declaration{{host(1), host(2)}}, Declaration{{IpAddress()}, 0}}) {
     sender = host(1), start(0, declared), stream(0, 1000), sender = host(2), stream(1000, 2000);
     EXPECT_EQ(tally().taken, 2000);
   }
   for (const Position lead : {-20, 0, 20}) {
-    sender = host(1), start(), stream(0, 1000);
+    sender = host(1), start(0, {{host(1), host(2)}, 0}), stream(0, 1000);
     for (Position number = 1000; number < 3000; ++number) {
       wait(1ms), sender = host(2), send(number + lead), sender = host(1);
       if (number < 1100) send(number);
@@ -539,9 +539,19 @@ TEST_F(Packets, ACaptureIsRefusedAtASecondStreamThatItsDeclarationLeavesOpen) {
   EXPECT_THAT([&] { send(1, 111, 7); }, refusal("--station 7 --sender 10.0.0.1 --to 10.0.0.100:7148 (1 packet)"));
   start_capture(), send(0), sender = host(2);
   EXPECT_THAT([&] { send(1); }, refusal("--sender 10.0.0.2"));
-  start_capture({.station = 0}), send(0), sender = host(3), send(1), address.port = 7149;
+  start_capture({.station = 0}), send(0), sender = host(3);
+  EXPECT_THAT([&] { send(1); }, refusal("--sender 10.0.0.3"));
+  start_capture({{host(2), host(3)}, 0}), send(0), sender = host(2), send(1), address.port = 7149;
   EXPECT_THAT([&] { send(2); }, refusal("10.0.0.100:7149"));
   EXPECT_EQ(ready(), 2);
+}
+
+TEST_F(Packets, TheLastOfASourcesCaptureIsLeftUnfinishedIfItFollowsAGap) {
+  start_capture(), capture(0, 50), send(75), receiver->sequencer().finish();
+  EXPECT_EQ(ready(), 50);
+  EXPECT_EQ(receiver->sequencer().unfinished_end(), 76 * kBytes);
+  start_capture(), capture(0, 50), capture(75, 77), receiver->sequencer().finish();
+  EXPECT_EQ(ready(), 77);
 }
 
 TEST_F(Packets, WhateverItsTimesACaptureLosesOnlyWhatItLacksAmidOutagesStraysAndDisorder) {

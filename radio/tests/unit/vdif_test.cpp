@@ -133,7 +133,7 @@ std::string sampled(std::uint32_t bits, double zero, bool twos_complement, const
 std::string objection_to(const std::string& bytes, VdifChoice choice, double* mean = nullptr) {
   double sum = 0;
   double count = 0;
-  VdifConverter converter({.choice = choice, .sample_rate = 200'000, .round_bytes = 1000}, [&](ByteView out) {
+  VdifConverter converter({.choice = choice, .sample_rate = 400'000, .round_bytes = 1000}, [&](ByteView out) {
     for (const std::byte byte : out) sum += static_cast<std::int8_t>(byte), ++count;
   });
   try {
@@ -175,6 +175,24 @@ TEST(Vdif, TheWrongSignBitIsRefusedAtAnyUsualLevel) {
           << bits << " " << rms;
     }
   }
+}
+
+// The outer codes begin one step from zero, which is best at about one sigma.
+TEST(Vdif, TheWrongSignBitOfTwoIsRefusedAndSoIsItsTwinAHighGain) {
+  for (const double rms : {0.5, 0.8, 1.0, 1.2}) {
+    for (const bool twos : {false, true}) {
+      const std::string bytes = sampled(2, 1.5, twos, noise_of(rms));
+      EXPECT_EQ(objection_to(bytes, {.twos_complement = twos}), "");
+      EXPECT_THAT(objection_to(bytes, {.twos_complement = !twos}),
+                  testing::HasSubstr(twos ? "give --twos-complement" : "leave out --twos-complement"))
+          << rms;
+    }
+  }
+  const std::string loud = sampled(2, 1.5, false, noise_of(2.4));
+  EXPECT_THAT(objection_to(loud, {}), testing::HasSubstr("--trust-coding"));
+  EXPECT_EQ(objection_to(loud, {.trusts_coding = true}), "");
+  for (const double muted : {0.0, 1.0, 2.0, 3.0})
+    EXPECT_EQ(objection_to(sampled(2, muted, false, noise_of(1e-9)), {}), "");
 }
 
 TEST(Vdif, ClippedNoiseAStrongToneAndAMutedDigitiserAreNoWrongCoding) {
@@ -229,7 +247,7 @@ TEST(Vdif, InvalidAndMissingFramesAreFlagged) {
   EXPECT_THAT(rounds({{1}, {.number = 2, .invalid = true}, {1, 1}, {.number = 2, .seconds = 1, .invalid = true}},
                      {.trusts_rate = true}),
               ElementsAre(kFlag, 1, kFlag, kFlag, kFlag, 1, kFlag));
-  EXPECT_THAT(rounds({{0}, {.number = 99999, .seconds = 5555, .invalid = true, .bits = 7}, {2}}),
+  EXPECT_THAT(rounds({{0}, {.number = 99999, .seconds = 5555, .invalid = true, .bits = 7}, {2}}, {.until = 3}),
               ElementsAre(0, kFlag, 2));
 }
 
@@ -242,8 +260,8 @@ TEST(Vdif, TheStampsOfInvalidFramesCostNoTrueOne) {
 }
 
 TEST(Vdif, ALongOutageIsFlaggedIfSomethingVouchesForItsEnd) {
-  const Values values = rounds({{0}, {1, 1000}}, {.is_logged = [](Position) { return true; }});
-  EXPECT_EQ(values.size(), 4002);
+  const Values values = rounds({{0}, {1, 1000}, {2, 1000}}, {.is_logged = [](Position) { return true; }});
+  EXPECT_EQ(values.size(), 4003);
 }
 
 TEST(Vdif, FramesArePutInOrderAndRepeatsDropped) {
@@ -300,22 +318,28 @@ TEST(Vdif, AGapNearTheEndIsLeftToTheNextFile) {
 }
 
 TEST(Vdif, ALastFrameAfterAGapIsLoggedOnlyIfTheUserEndsTheStreamThere) {
-  const auto feed = [](std::optional<Round> until) {
-    return rounds(at_100_a_second({{0, 150}, {175, 176}}), {.sample_rate = 800, .until = until, .vouches_below = 999});
-  };
-  for (const std::optional<Round> until : {std::optional<Round>(), {200}})
-    EXPECT_THAT([&] { feed(until); }, AllOf(refusal("--until 176"), refusal("--until 150")));
-  EXPECT_EQ(feed(176).back(), 5);
-  EXPECT_EQ(feed(150).size(), 150);
+  for (const std::optional<Round> end : {std::optional<Round>(999), {}}) {  // A source knows of no end.
+    const auto feed = [&](std::optional<Round> until) {
+      return rounds(at_100_a_second({{0, 150}, {175, 176}}),
+                    {.sample_rate = 800, .until = until, .vouches_below = end});
+    };
+    for (const std::optional<Round> until : {std::optional<Round>(), {200}})
+      EXPECT_THAT([&] { feed(until); }, AllOf(refusal("--until 176"), refusal("--until 150")));
+    EXPECT_EQ(feed(176).back(), 5);
+    EXPECT_EQ(feed(150).size(), 150);
+  }
 }
 
 TEST(Vdif, ADamagedStampNearTheEndIsLeftOutIfAnyFrameFollowsIt) {
-  for (Round bad = 15; bad < 19; ++bad) {
+  for (Round bad = 15; bad < 18; ++bad) {
     const Values values =
         rounds(at_100_a_second({{0, bad}, {bad + 32, bad + 33}, {bad + 1, 20}}), {.sample_rate = 800});
     EXPECT_EQ(values.size(), 20) << bad;
     EXPECT_EQ(std::ranges::count(values, kFlag), 1) << bad;
   }
+  // The one frame that follows it is then in doubt itself.
+  const auto feed = [] { rounds(at_100_a_second({{0, 18}, {50, 51}, {19, 20}}), {.sample_rate = 800}); };
+  EXPECT_THAT(feed, refusal("if that is right, give --until 20,"));
 }
 
 TEST(Vdif, FramesBehindAGapWaitUntilOthersWouldFlagThemButAStrayGoesOnWaiting) {
@@ -533,7 +557,7 @@ TEST(Vdif, FramesOfAnOddCountAreTurnedOverAndFlaggedInPairs) {
   const auto frame = [](std::uint32_t number) {
     return Frame{.number = number, .log_channels = 3, .payload = std::string(24, static_cast<char>(129 + number))};
   };
-  const VdifOptions options{.choice = {.lower_sideband = true}, .sample_rate = 30, .round_bytes = 6};
+  const VdifOptions options{.choice = {.lower_sideband = true}, .sample_rate = 30, .round_bytes = 6, .until = 2};
   EXPECT_THAT(convert(stream({frame(0), frame(1), frame(2), frame(3)}), options),
               ElementsAre(1, -1, 1, -2, 2, -2, 3, -3, 3, -4, 4, -4));
   EXPECT_THAT(convert(stream({frame(0), frame(3)}), options),
@@ -554,7 +578,9 @@ TEST(Vdif, TheRateInAnExtendedHeaderIsTakenOrMustBeTheOneGiven) {
     const Frame first{.complex = complex, .extended = {version << 24 | rate, 0xACABFEED, 0, 1 << 16}};
     Frame second = first;
     second.seconds = 1;
-    return convert(stream({first, second}), options).size();
+    Frame third = second;
+    third.number = 1;  // It bears the second out.
+    return convert(stream({first, second, third}), options).size() - options.round_bytes;
   };
   EXPECT_EQ(in(3, 4, false, {.round_bytes = 8}), 8008);
   EXPECT_EQ(in(3, 1 << 23 | 1, true, {.sample_rate = 1'000'000, .round_bytes = 8}), 2'000'008);

@@ -10,6 +10,7 @@ constexpr Duration kLongestBacklog = 100ms;  // That is taken for normal.
 constexpr Duration kFeedPatience = 2s;       // Feeds that stay late while re-runs give way have reasons of their own.
 
 constexpr Duration kSmoothing = 300ms;
+constexpr Duration kLongestSwing = 1200ms;  // A stream whose rate must be proven comes a second at a time.
 
 constexpr Duration kTarget = 50ms;
 constexpr Duration kDoubling = 600ms;  // The pace doubles in this time with no excess,
@@ -24,7 +25,15 @@ Duration UsualDelay::excess(Duration delay, Duration elapsed) {
   const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothing));
   mean = mean ? *mean + from_seconds(weight * to_seconds(delay - *mean)) : delay;
   least = std::min(*mean, least + elapsed / kForgetting);
-  return delay - least;
+
+  current = {std::min(current.trough, delay), std::max(current.peak, delay)};
+  if ((watched += elapsed) >= kLongestSwing) {
+    const Duration rise = std::exchange(watched, {}) / kForgetting;
+    last = std::exchange(current, {});
+    usual = usual ? Swing{std::min(last.trough, usual->trough + rise), std::min(last.peak, usual->peak + rise)} : last;
+  }
+  if (!usual || usual->peak - usual->trough < 2 * kLongestBacklog) return delay - least;
+  return std::max(std::min(last.trough, current.trough) - usual->trough, delay - usual->peak);
 }
 
 void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
@@ -59,7 +68,7 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
 // For a while after feeds have been found late by themselves, whatever they do is taken for normal.
 Duration Lateness::excess_wait(Time now, Duration wait, Duration elapsed) {
   if (now - feeds_on_time_at_ > kFeedPatience) feeds_on_time_at_ = now + kFeedPatience;
-  if (now < feeds_on_time_at_) wait_.least = kNever;
+  if (now < feeds_on_time_at_) wait_.forget();
   const Duration excess = wait_.excess(wait, elapsed);
   if (excess < kTarget) feeds_on_time_at_ = std::max(feeds_on_time_at_, now);
   return excess;

@@ -8,12 +8,23 @@
 namespace tidelock {
 
 // What a delay is when nothing adds to it. Batches and reports make it jump about, so that is the least of its recent
-// means, and not of its values.
+// means, and not of its values. Input that comes in bursts makes it swing much further. A queue then shows as a rise of
+// its troughs, or of its peaks.
 struct UsualDelay {
+  struct Swing {
+    Duration trough = kNever;
+    Duration peak = -kNever;
+  };
+
   std::optional<Duration> mean;
   Duration least = kNever;
+  Duration watched{};  // The swing that is under way.
+  Swing current;
+  Swing last;
+  std::optional<Swing> usual;
 
   Duration excess(Duration delay, Duration elapsed);
+  void forget() { least = kNever, usual.reset(); }
 };
 
 // How much later a live run's output is than it need be.

@@ -8,6 +8,7 @@
 #include "coordinator/runs/run_requests.hpp"
 #include "core/codec.hpp"
 #include "graph/catalog.hpp"
+#include "linux/cluster/unnamed_senders.hpp"
 #include "linux/host/source_environment.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/os/host_id.hpp"
@@ -353,7 +354,12 @@ bool ClientSession::resumes_across_releases(const Request& request, const Plan& 
 }
 
 Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
-  if (const std::string refusal = why_start_is_stale(graph, request.options, loop_.unix_time()); !refusal.empty()) {
+  std::string refusal = why_start_is_stale(graph, request.options, loop_.unix_time());
+  for (const auto& [feed, source] : request.options.sources) {
+    if (refusal.empty() && !request.options.synthetic && request.options.is_original())
+      refusal = why_receiver_is_refused(source);
+  }
+  if (!refusal.empty()) {
     const Status all = ask({Verb::list}, timeout);
     if (all.phase != Phase::normal) throw Failure(kNeedsRecovery);
     if (std::ranges::count(all.runs, request.name, &RunSummary::name) == 0) throw BadInput(refusal);

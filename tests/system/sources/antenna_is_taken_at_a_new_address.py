@@ -20,7 +20,7 @@ class Moving(Digitiser):
             s.sent += 1; time.sleep(max(0, began + s.sent / PER_SECOND - time.time()))
 
 with Lab() as c:
-    cluster_with_ports(c, 4); write_graph(c, RECEIVE, standby=True)
+    cluster_with_ports(c, 4); write_graph(c, RECEIVE + " --sender 127.0.0.10,127.0.0.11", standby=True)
     need(c("submit", c.graph, "--machines", 4).returncode == 0, "submit"); need(until(lambda: dish(c).get("source_pid")), "no source")
     digitiser = Moving(c); need(steady(c), "no standby"); time.sleep(4); need(before := steady(c), "no standby")
     digitiser.address = int(os.environ.get("MOVE", 1)); time.sleep(3); os.kill(before["source_pid"], signal.SIGKILL); sent = digitiser.sent

@@ -18,7 +18,8 @@ CASE = sys.argv[1] if sys.argv[1:] else "both"
 
 
 def submit(remark, is_wrapped, setup_s=0):
-    command = f"MARK={remark} " + (f"sh {c.root}/wrapper {setup_s}" if is_wrapped else RECEIVE)
+    command = f"MARK={remark} TIDELOCK_SENDER=127.0.0.1 "
+    command += (f"sh {c.root}/wrapper {setup_s}" if is_wrapped else RECEIVE)
     c.graph.write_text('name = "g"\nrate = 20000\n[defaults]\nframe = 1024\n[[output]]\nname = "out"\nfrom = "dish"\n'
                        f"[[node]]\nname = 'dish'\nstage = 'input'\nreceiver = '{command}'\nstandby = true\n")
     ok(c("submit", c.graph, "--machines", 4))

@@ -19,7 +19,7 @@ class ManyPaths(Digitiser):
             s.sent += 1; time.sleep(max(0, began + s.sent / PER_SECOND - time.time()))
 
 with Lab() as c:
-    cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby="drain" not in sys.argv)
+    cluster_with_ports(c, 5); write_graph(c, RECEIVE + " --sender 0.0.0.0", standby="drain" not in sys.argv)
     need(c("submit", c.graph, "--machines", 5).returncode == 0, "submit"); need(until(lambda: dish(c).get("source_pid")), "no source"); time.sleep(2)
     digitiser = ManyPaths(c); need(until(lambda: dish(c).get("acked", 0) > 2500), "nothing is logged")
     if "drain" not in sys.argv:  # The first two choose at the same moment, and are left alone.

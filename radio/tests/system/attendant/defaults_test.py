@@ -12,7 +12,7 @@ from radio_support.scratch import PROGRAM, Scratch, named, tidelock
 
 class Defaults(Scratch):
     def test_only_a_live_receivers_antenna_is_flagged_and_within_a_second(self):
-        live = "tidelock receive --listen {239.1.0.1+input}:7148"
+        live = "tidelock receive --listen {239.1.0.1+input}:7148 --sender 10.8.0.1"
         for source, options, seconds in ((live, [], 1), (live + " --hold=90", [], 1), (live + " --hold $HOLD", [], 1),
                                          (live, ["--flag-silent", 3], 3), (live, ["--flag-silent", 0], 0),
                                          ("tidelock receive --pcap {input}.pcap", [], 0), ("tidelock sky", [], 0)):

@@ -27,7 +27,7 @@ if "play" in sys.argv:
     for n in range(0, 10**6, 50): time.sleep(max(0, began + n / (4 * RATE) - time.time())); sys.stdout.buffer.write(b"".join(map(record, range(n, n + 50)))); sys.stdout.flush()
 
 with Lab() as c:
-    reader = "tidelock vdif --frame 256 --from {from} --start 2027-03-01T03:00:00 --sample-rate 64000" if kind == "vdif" else "tidelock receive --pcap /dev/stdin --station 1 --port 7148"
+    reader = "tidelock vdif --frame 256 --from {from} --start 2027-03-01T03:00:00 --sample-rate 64000" if kind == "vdif" else "tidelock receive --pcap /dev/stdin --station 1 --sender 0.0.0.0 --port 7148"
     design(c.graph, "--inputs", 3, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--flag-silent", 3, "--source", f"{sys.executable} {__file__} play {kind} | {reader}")
     c.cluster(5); ok(c("submit", c.graph, "--machines", 5), "submit")
     need(until(lambda: time.sleep(.5) or c.saved() > BEFORE * RATE, 90), "the night did not begin")

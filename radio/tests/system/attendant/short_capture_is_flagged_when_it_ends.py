@@ -26,7 +26,7 @@ if "play" in sys.argv:  # At ten times the graph's rate.
     sys.exit()
 
 with Lab() as c:
-    reader = f"tidelock vdif --frame {SIZE} --from {{from}} --start {START} --sample-rate {RATE * SIZE // 2}" if kind == "vdif" else "tidelock receive --pcap /dev/stdin --station 1 --port {7148+input}"
+    reader = f"tidelock vdif --frame {SIZE} --from {{from}} --start {START} --sample-rate {RATE * SIZE // 2}" if kind == "vdif" else "tidelock receive --pcap /dev/stdin --station 1 --sender 0.0.0.0 --port {7148+input}"
     design(c.graph, "--inputs", 3, "--bandwidth", RATE * SIZE // 2, "--channels", 8, "--integration", 128, "--flag-silent", LIMIT,
            "--source", f"{sys.executable} {os.path.abspath(__file__)} play {kind} {{input}} | {reader} --thread {{input}}")
     c.cluster(3); ok(c("submit", c.graph, "--machines", 3, "--rounds", TOTAL), "submit")

@@ -17,7 +17,7 @@ def record(n):
     return struct.pack("<4I", 1000 + n // RATE, n % RATE * 10000, len(packet), len(packet)) + packet
 with Lab() as c:
     c.cluster(3); ok(c("submit", c.graph, "--machines", 3), "submit")
-    receiver = c.start("r", [T, "receive", *c.at, "dish", "--station", 1, "--pcap", "/dev/stdin", "--start", START, "--sample-rate", RATE * F // 2], stdin=sp.PIPE)
+    receiver = c.start("r", [T, "receive", *c.at, "dish", "--station", 1, "--sender", "0.0.0.0", "--pcap", "/dev/stdin", "--start", START, "--sample-rate", RATE * F // 2], stdin=sp.PIPE)
     with contextlib.suppress(OSError):
         receiver.stdin.write(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1))
         for n in range(0, TOTAL, 5000):

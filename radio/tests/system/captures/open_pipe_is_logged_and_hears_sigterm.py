@@ -9,7 +9,8 @@ from support.lab import F, START, Lab, T, feed_status, until, vdif
 RATE = 500
 with Lab() as c:
     c.run()
-    receiver = c.start("receive", [T, "receive", *c.at, "dish", "--pcap", "-", "--station", 1, "--start", START,
+    receiver = c.start("receive", [T, "receive", *c.at, "dish", "--pcap", "-", "--station", 1,
+                                   "--sender", "0.0.0.0", "--start", START,
                                    "--sample-rate", RATE * F // 2], stdin=subprocess.PIPE)
     receiver.stdin.write(pcap((7148, vdif(n, RATE, b"\x05" * F)) for n in range(301))[:-9])
     receiver.stdin.flush()

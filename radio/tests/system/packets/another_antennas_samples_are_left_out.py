@@ -14,7 +14,7 @@ PER_SECOND, SIZE, DIES, RETURNS, ENDS = 500, 256, 1000, 1750, 4000
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as two:
     design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128); c.run()
     at, log = ("127.0.0.1", port()), c.root / "receive.log"; one.bind(("127.0.0.11", 0)); two.bind(("127.0.0.12", 0))
-    c.start("receive", [T, "receive", *c.at, "ant0", "--station", 1, "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
+    c.start("receive", [T, "receive", *c.at, "ant0", "--station", 1, "--sender", "0.0.0.0", "--listen", "%s:%d" % at], stdout=sp.DEVNULL)
     need(until(lambda: "listening" in log.read_text()), "receive did not start"); began = time.time()
     for index in range(ENDS):
         time.sleep(max(0, began + index / PER_SECOND - time.time()))

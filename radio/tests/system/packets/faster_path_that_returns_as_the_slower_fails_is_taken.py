@@ -23,7 +23,7 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(typ
     start = began if "utc" in sys.argv else EPOCH_40
     receiver = c.start("receive", [T, "receive", *c.at, "dish", "--listen", "127.0.0.1:7148", "--station", 1,
                                    "--start", time.strftime("%FT%T", time.gmtime(start)), "--sample-rate", RATE * F,
-                                   "--until", COUNT])
+                                   "--sender", "127.0.0.1,127.0.0.2", "--until", COUNT])
     need(until(lambda: "listening" in (c.root / "receive.log").read_text()), "the receiver did not start")
     other.bind(("127.0.0.2", 0))
     for due, path, n in sorted([(n / RATE, 0, n) for n in FASTER] + [(n / RATE + LAG_S, 1, n) for n in SLOWER]):

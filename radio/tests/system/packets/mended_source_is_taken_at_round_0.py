@@ -26,7 +26,7 @@ with Lab() as c:
     threading.Thread(target=digitisers, daemon=True).start(); c.cluster(3); (name := c.root / "interface").write_text("eth9")
     c.graph.write_bytes(ok(tl("correlator", "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128,
                               "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(start)),
-                              "--source", "tidelock receive --listen {239.10.0.1+input}:7148 --station 1 --max-gap 2 --hold 2 --interface " + f"$(cat {name})"), "correlator"))
+                              "--source", "tidelock receive --listen {239.10.0.1+input}:7148 --station 1 --sender 0.0.0.0 --max-gap 2 --hold 2 --interface " + f"$(cat {name})"), "correlator"))
     ok(c("submit", c.graph, "--machines", 3), "submit"); need(time.time() < start, "not submitted in time"); time.sleep(start + 8 - time.time())
     if "unaided" in sys.argv: name.write_text("lo")
     else: c.graph.write_text(c.graph.read_text().replace(f"$(cat {name})", "lo")); ok(c("submit", c.graph), "submit")

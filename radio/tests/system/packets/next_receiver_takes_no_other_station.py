@@ -12,7 +12,7 @@ from support.lab import *
 
 PER_SECOND, SIZE = 500, 256
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as two:
-    design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--source", "exec tidelock receive --listen 127.0.0.1:$((PORT + {input})) --station 1")
+    design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--source", "exec tidelock receive --listen 127.0.0.1:$((PORT + {input})) --station 1 --sender 0.0.0.0")
     one.bind(("127.0.0.11", 0)); two.bind(("127.0.0.12", 0)); ports = {f"m{i}": 15000 + 2 * i for i in range(3)}; both = threading.Event()
     c.cluster(0)
     for m, at in ports.items(): c.agent(m, pre=["env", f"PORT={at}"])

@@ -33,7 +33,7 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     for name in ("m0", "m1", "m2"): c.start(name, [T, "agent", *c.at, "--name", name, "--dir", c.root / name, "--listen", "10.9.0.1:0"])
     design(c.graph, "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128); ok(c("submit", c.graph, "--machines", 3), "submit")
     ok(sp.run([*there.split(), T, "feed", *c.at, "ant1"], input=bytes(256 * 500), capture_output=True, timeout=40), "feed over the link")
-    c.start("receive", [*there.split(), T, "receive", *c.at, "ant0", "--station", 1, "--listen", "10.9.0.2:7148"])
+    c.start("receive", [*there.split(), T, "receive", *c.at, "ant0", "--station", 1, "--sender", "0.0.0.0", "--listen", "10.9.0.2:7148"])
     need(until(lambda: "listening" in log.read_text()), "receive did not start"); began = time.time()
     for index in range(SECONDS_SENT * PER_SECOND):
         time.sleep(max(0, began + index / PER_SECOND - time.time())); wire.sendto(vdif(100 + index, PER_SECOND, b"\x05" * 256), ("10.9.0.2", 7148))

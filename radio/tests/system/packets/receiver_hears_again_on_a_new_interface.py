@@ -34,7 +34,8 @@ with Lab() as c, open("/dev/zero") as zeros:
     c.cluster(3)
     start = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime())
     stream = f"--sample-rate {PER_SECOND * FRAME // 2} --start {start}"
-    write_graph(c, f"tidelock receive --listen {GROUP} --interface eth1 --station 0 {stream}", frame=FRAME)
+    write_graph(c, f"tidelock receive --listen {GROUP} --interface eth1 --station 0 --sender 0.0.0.0 {stream}",
+                frame=FRAME)
     ok(c("submit", c.graph, "--machines", 3))
     need(until(lambda: c.healthy() and dish(c).get("source_pid"), 60), "no receiver")
     c.start("digitiser", [*there, T, "digitise", "--frame", FRAME, "--to", GROUP, "--interface", "br0",

@@ -2,7 +2,7 @@
 """Shows each limit of journal/observatory/what-a-receiver-cannot-know.md, and that it costs no more than is said
 there. It prints the feed as runs of equal rounds; 128 is a flag."""
 # Bug: 839
-# Cases: ahead_of_utc, lone_stranger, rival_from_the_start, death, cut_off
+# Cases: ahead_of_utc, death, cut_off
 import itertools
 import signal
 import socket
@@ -18,8 +18,8 @@ RATE, SIZE, FLAGGED = 50, 2048, 128
 
 def receive(feed="ant0", port=7148, *options):
     name = f"receive{len(c.procs)}"
-    process = c.start(name, [T, "receive", *c.at, feed, "--station", 1, "--listen", f"127.0.0.1:{port}", *options],
-                      stdout=subprocess.DEVNULL)
+    process = c.start(name, [T, "receive", *c.at, feed, "--station", 1, "--listen", f"127.0.0.1:{port}", *options,
+                             "--sender", "127.0.0.11,127.0.0.12"], stdout=subprocess.DEVNULL)
     need(until(lambda: "listening" in (c.root / f"{name}.log").read_text()), "it does not listen")
     return process
 
@@ -60,24 +60,6 @@ def ahead_of_utc():
     receive("ant0", 7148, "--start", time.strftime("%FT%T", time.gmtime(start)))
     send({11: map(stamped_now, packets(0, 1, 1) + packets(50, 56, 2) + packets(7, 8, 1))})
     assert seconds(8) == [1] + [FLAGGED] * 6 + [1]
-
-
-def lone_stranger():
-    first = receive()
-    send({11: packets(0, 1, 1)})
-    seconds(1)
-    first.terminate()
-    first.wait()
-    receive()
-    send({12: packets(1, 2, 2)})
-    assert seconds(2) == [1, 2]
-
-
-def rival_from_the_start():
-    receive()
-    send({11: packets(0, 1, 1), 12: packets(0, 1, 2)})
-    send({11: packets(1, 3, 1)})
-    assert seconds(3) == [FLAGGED, 1, 1]
 
 
 def death():
