@@ -125,6 +125,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The head pulls the samples, and alone flags](observatory/the-collector.md)
 - [The list of receivers](observatory/the-list-of-receivers.md)
 - [Where samples wait](observatory/where-samples-wait.md)
+- [A receiver that a user starts volunteers to the head](observatory/volunteers.md)
 - [The defaults of a night](observatory/defaults-of-a-night.md)
 
 **Archives**
@@ -923,3 +924,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2515: A beam that lost 13% got only a warning](bugs/2515-far-beam-is-only-warned-of.md)
 - [2546: `dump` refused channels of 195.3125, 390.625 and 781.25 kHz](bugs/2546-dump-refuses-common-rates.md)
 - [2547: A short dump stated no sample rate](bugs/2547-short-dump-states-no-rate.md)
+- [270: a follower ended short just after etcd was put back](bugs/270-follower-ends-short.md)
+- [2700: A receiver that a user started flagged what another held](bugs/2700-a-receiver-flags-what-another-holds.md)
+- [2701: SIGTERM dropped packets that had been heard](bugs/2701-sigterm-drops-waiting-packets.md)
+- [2702: A shared receiver never learnt the origin of a run that joined it](bugs/2702-a-shared-receiver-misses-an-origin.md)
+- [2703: Kept samples could not be put together with the log](bugs/2703-kept-samples-cannot-be-read.md)

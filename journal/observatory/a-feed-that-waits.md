@@ -13,7 +13,7 @@ Each wait is needed for a right answer. But it cost the sky in two ways: no rece
    It counts from the tail's first round, and passes over what the log has once the log says so.
 2. **The coordinator keeps as many on live machines as if the feed were open** (`standbys.cpp`). They are standbys, and none loses its place while the feed waits. When it opens, the usual rules send the head to whoever has the next rounds.
    Nobody gives an outage up while the feed is closed, or before the cluster has had time for that move.
-3. **What waits goes to the disk once half of `--hold` is used** (`radio/packets/spool`). It is written in files of up to a second, each with a checksum, and read back a little ahead of the log. Nothing is acknowledged for being there.
+3. **What waits goes to the disk once half of `--hold` is used.** It is written in files of up to a second, each with a checksum, and read back a little ahead of the log. Nothing is acknowledged for being there.
 4. **The spool takes only room that nobody has claimed.** It leaves what a repair must, 256 MiB more, and as much again as it has itself. So n receivers on one disk leave a share of 1/(n+1), with no lock between them, and the log has room to take the first files in.
    The agent passes the figure on in a file in its memory. With no room, or a disk that fails, the receiver goes on in memory.
 5. **A successor on that machine takes the files over.** Their names say where they belong, and under which options they were taken. The agent removes the folder once the feed is open and has no place for a source there, or the run is done or deleted.

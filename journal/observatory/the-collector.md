@@ -95,7 +95,7 @@ That is 0.047 more by the medians, and the aim was 0.03. The agent's loop now co
 
 ## Other writers
 
-Two receivers that are started by hand, the attendant and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
+`feed`, the attendant and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
 The head cannot tell whose a claim is, so a collector's own stale claim would bar its own flags for 2 s. It therefore keeps a claim until the log has passed it.
 
 ## `--max-gap`

@@ -30,10 +30,7 @@ The ring was chosen on that one figure, which comes from the design's trial. Pie
 systemd does, as a unit of its own, since the agent's unit kills all its children. That is why the agent's has `--no-receivers`: a service that it started would take the lock, and die with it.
 Elsewhere an agent starts one when it has a stream and finds none, so that a cluster started by hand needs no second command.
 
-## What was left
-
-**A receiver that is started by hand still has its `Forwarder` and spool.** The design has it run a collector over a folder of its own, which would delete both. That was not built.
-So it keeps the old limits: its memory dies with it, it flags its own gaps, and samples that come after their flags are not kept.
+A receiver that is started by hand has all of this in one process: see [volunteers](volunteers.md).
 
 ## Memory that was left behind
 

@@ -65,6 +65,8 @@ void ClusterFeeds::report(const Status& status) {
   for (const LogStatus& log : status.logs) {
     if (log.is_feed) progress.acked[log.name] = log.committed, progress.flagged[log.name] = log.flagged;
     if (log.source_catches_up) progress.catching_up.insert(log.name);
+    const auto is_open = [](const ReceiverStatus& each) { return each.report.reception != Reception::closed; };
+    if (std::ranges::any_of(log.receivers, is_open)) progress.collected.insert(log.name);
     if (log.awaits_graph) progress.held_back.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.

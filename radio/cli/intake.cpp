@@ -15,6 +15,7 @@ constexpr Duration kListingTime = 2s;   // For which streams are looked for, onc
 constexpr double kSurveyedSeconds = 3;  // Of a capture whose stream is declared in full.
 constexpr Duration kLookBeyondTheEnd = 2s;
 constexpr double kLeastSafeBufferSeconds = 0.1;
+constexpr Duration kLongestStop = 6s;  // A jump's trial is over by then, and the service has yet to kill it.
 constexpr Duration kIdlePeriod = 10ms;
 constexpr Duration kInterfacePeriod = 50ms;
 // To be woken for a packet costs several times as much as to read it. So they gather in the kernel for this long, but
@@ -132,15 +133,24 @@ void Intake::read_socket() {
   has_had_packets_ |= packets > 0;
   if ((is_emptied && !is_cut_off_) || packets > 0) listened_at_ = is_emptied ? before : newest;
   if (receiver_->sequencer().done()) return end();
-  // Only later packets, or a silence, can judge those that wait. A gap that is still open is not flagged, since another
-  // receiver may have its samples.
-  if (stop_at_ && !receiver_->quarantine().holds_any_that_came_by(*stop_at_)) return end();
+  if (stop_at_ && (is_emptied || newest >= *stop_at_) && has_judged_all_before_the_stop(before)) return end();
   // Even a watch that asks for no events would cost the kernel something for each packet.
   const bool gathers = packets > 0 && is_emptied && gathering_ >= kLongestGathering / 32;
   if (gathers == watches_.empty()) return;
   if (!gathers) return await_packets();
   watches_.clear();
   ticker_.emplace(*loop_, gathering_, [this] { read_socket(); });
+}
+
+// Only later packets, or a silence, can judge those that wait. A stray may wait for ever, and so may a long --patience.
+bool Intake::has_judged_all_before_the_stop(Time now) {
+  if (receiver_->quarantine().holds_any_that_came_by(*stop_at_)) return false;
+  radio::Sequencer& sequencer = receiver_->sequencer();
+  if (!sequencer.holds_any_that_came_by(*stop_at_)) return true;
+  if (now - *stop_at_ < kLongestStop) return false;
+  sequencer.lose_patience();
+  sequencer.advance(now);
+  return true;
 }
 
 // One that can add nothing more is read all the same, to see whether the feed lacks any of it. A pipe may never end.

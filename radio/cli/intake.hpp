@@ -26,6 +26,7 @@ class Intake {
   // Every live packet that came before this has been taken. It stands still while the interface is missing or down.
   Time listened_at() const { return listened_at_; }
   Time cut_off_at() const { return cut_off_at_; }  // When that was last so.
+  void end();
   bool ended() const { return ended_; }
   bool interrupted() const { return interrupted_; }
 
@@ -52,9 +53,9 @@ class Intake {
   void check_interface();
   void survey();
   void read_socket();
+  bool has_judged_all_before_the_stop(Time now);
   bool wants_more_of_capture();
   void read_capture();
-  void end();
   std::string summary() const;
 
   const PacketFlags& flags_;

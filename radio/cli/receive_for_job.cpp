@@ -52,15 +52,23 @@ int receive_for_job(const PacketFlags& flags, const std::filesystem::path& memor
   stream.from = static_cast<Round>(std::max(0.0, begin_s - stream.max_gap_s / 2.0) * bytes_per_s / job.frame_bytes);
   const auto receiver = flags.make_receiver(stream, true);
   radio::Sequencer& sequencer = receiver->sequencer();
-  for (const std::int64_t origin_s : {stream.start.value_or(0), job.rehearsal_origin_s}) {
-    if (origin_s != 0 && age_of(origin_s) >= 0) sequencer.expect(0, loop.now() - from_seconds(age_of(origin_s)));
-  }
+  std::set<std::int64_t> expected;
+  const auto expect_origins = [&] {
+    std::set<std::int64_t> origins = JobFile::parse(read_text(memory / JobFile::kName).value_or("")).origins;
+    origins.insert({stream.start.value_or(0), job.rehearsal_origin_s});
+    for (const std::int64_t origin_s : origins) {
+      if (origin_s != 0 && age_of(origin_s) >= 0 && expected.insert(origin_s).second)
+        sequencer.expect(0, loop.now() - from_seconds(age_of(origin_s)));
+    }
+  };
+  expect_origins();
   sequencer.expect(wanted, loop.now());
   if (const auto ring = SampleRing::find(memory / kRingFile))
     sequencer.expect(static_cast<radio::Position>(ring->pulse().settled), ring->pulse().heard_at);
 
   // Again and again, since the wall clock may be set, or the other may stand still.
   const Ticker clock_reader(loop, 100ms, [&] {
+    if (receiver->tally().taken == 0) expect_origins();  // Another run may have come to share the stream.
     if (stream.start && age_of(*stream.start) > 0)
       sequencer.set_origin(loop.now() - from_seconds(age_of(*stream.start)));
   });

@@ -21,6 +21,11 @@ StreamWriter::StreamWriter(Loop& loop, const std::filesystem::path& memory, cons
       dropped_bytes_(ring_.ring().dropped_bytes()),
       ticker_(loop, kPeriod, [this] { write(); }) {}
 
+StreamWriter::~StreamWriter() {
+  seasoned_ = receiver_.backlog().end();
+  write();
+}
+
 void StreamWriter::write() {
   radio::Backlog& backlog = receiver_.backlog();
   const Time now = loop_.now();

@@ -11,6 +11,8 @@ class StreamWriter {
   // `memory` is the stream's folder there. Throws Failure if the stream has a writer.
   StreamWriter(Loop& loop, const std::filesystem::path& memory, const Intake& intake, radio::Receiver& receiver);
 
+  ~StreamWriter();  // Writes the last samples too.
+
   bool is_done() const { return intake_.ended() && receiver_.backlog().bytes() == 0; }
 
  private:

@@ -1,6 +1,6 @@
 // What the cluster itself does for a correlator with a control feed, so that nobody need be awake: it keeps that feed
 // ahead of the antennas, and, if the graph asks for it, logs flagged frames for an antenna that has fallen silent.
-// That is only for senders and commands: a feed that has a receiver is flagged by its head.
+// That is only for senders and commands: while a feed has a receiver, of either kind, only its head flags it.
 //
 // It keeps nothing but a note of whom it is flagging, so it can be started again anywhere. All that it does goes
 // through the input log, so a re-run repeats it.

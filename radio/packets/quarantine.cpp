@@ -6,8 +6,6 @@ namespace tidelock::radio {
 namespace {
 
 constexpr Duration kLongestSilence = 3s;
-// Well within what the attendant's flags trail by. Streams that keep contradicting each other must not hold those up.
-constexpr Duration kWorthAClaim = 1s;
 constexpr std::size_t kMostUnrivalled = 16384;  // Only invalid packets, which settle nothing, can make so many.
 constexpr std::size_t kOpeningPackets = 2048;   // Or those of an outage's time, if they are fewer.
 
@@ -32,8 +30,6 @@ void Quarantine::add(std::optional<Samples> samples, Time arrival) {
 }
 
 void Quarantine::advance(Time now) {
-  now_ = now;
-  rival_awaited_since_ = unrivalled_.empty() ? std::nullopt : std::optional(rival_awaited_since_.value_or(now));
   if (oldest().empty()) return;
   silent_since_ = silent_since_.value_or(now);
   const Duration silence = now - *silent_since_;
@@ -48,13 +44,6 @@ bool Quarantine::awaits_judgement() const {
          (coding == nullptr || coding->misfit().empty());
 }
 
-std::optional<Round> Quarantine::first_round() const {
-  const auto first = std::ranges::find_if(oldest(), [](const Packet& packet) { return packet.samples.has_value(); });
-  if (first == oldest().end() || !awaits_judgement()) return {};
-  if (now_ - (unproven_.empty() ? rival_awaited_since_.value_or(now_) : first->arrival) < kWorthAClaim) return {};
-  return std::max(first->samples->position, backlog_.end()) / backlog_.round_bytes();
-}
-
 void Quarantine::await_proof(Packet packet) {
   const std::optional<Samples>& samples = unproven_.emplace_back(std::move(packet)).samples;
   if (!samples) return;
@@ -65,7 +54,6 @@ void Quarantine::await_proof(Packet packet) {
 
 // They all go into the backlog at once, which must not use up its hold.
 void Quarantine::release_unrivalled() {
-  rival_awaited_since_.reset();
   for (; !unrivalled_.empty(); unrivalled_.pop_front()) {
     backlog_.add_room(unrivalled_.front().samples->size);
     await_proof(std::move(unrivalled_.front()));
@@ -75,7 +63,6 @@ void Quarantine::release_unrivalled() {
 void Quarantine::drop(std::deque<Packet>& packets) {
   tally_.foreign += std::ranges::count_if(packets, [](const Packet& packet) { return packet.samples.has_value(); });
   packets.clear();
-  rival_awaited_since_.reset();
 }
 
 // In a pause, a packet that would be refused goes on waiting, since the stream may yet speak for it.

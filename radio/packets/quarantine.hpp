@@ -35,8 +35,6 @@ class Quarantine {
   bool awaits_judgement() const;
   // How far the stream has got, with those that wait only for proof.
   Position reached() const { return std::max(backlog_.end(), unproven_.empty() ? -kFar : unproven_end_); }
-  // The first round for which it has had samples for a while.
-  std::optional<Round> first_round() const;
 
  private:
   struct Packet {
@@ -63,9 +61,7 @@ class Quarantine {
   std::deque<Packet> unrivalled_;  // Since the last contradiction.
   std::deque<Packet> unproven_;    // They came before those.
   Position unproven_end_ = 0;      // But for strays.
-  std::optional<Time> rival_awaited_since_;
   std::optional<Time> silent_since_;
-  Time now_{};
 };
 
 }  // namespace tidelock::radio

@@ -32,8 +32,7 @@ class Receiver {
   Receiver(const ReceiverOptions& options, std::unique_ptr<Depacketiser> format)
       : options_(options),
         selector_(options.stream, std::move(format)),
-        backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX,
-                 static_cast<Position>(options.sequence.bytes_per_s * to_seconds(kOutage))),
+        backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX),
         sequencer_(options.sequence, options.live, backlog_, tally_),
         quarantine_(options.live, options.awaits_a_rival, selector_, sequencer_, backlog_, tally_) {}
   Receiver(const Receiver&) = delete;

@@ -137,7 +137,6 @@ void Sequencer::note_out_of_order(Rounds bytes) {
 
 void Sequencer::take_rate(const Samples& samples) {
   if (samples.bytes_per_s != 0) options_.bytes_per_s = static_cast<double>(samples.bytes_per_s);
-  backlog_.set_outage_bytes(static_cast<Position>(options_.bytes_per_s * to_seconds(kOutage)));
   if (!is_live_)
     options_.patience = std::max(options_.patience, from_seconds(seconds_of(kReachPackets * samples.size)));
 }
@@ -210,11 +209,9 @@ void Sequencer::finish(Round open_below) {
   }
 }
 
-std::optional<Position> Sequencer::resumed_at() const {
-  if (!is_witnessed(waiting_)) return {};
-  const Waiting& first = waiting_.packets.begin()->second;
-  if (has_jumped(first.samples, first.arrival) || is_late_for_the_jump(first)) return {};
-  return first.samples.position;
+bool Sequencer::holds_any_that_came_by(Time time) const {
+  const auto came_by_then = [&](const auto& entry) { return entry.second.arrival <= time; };
+  return std::ranges::any_of(waiting_.packets, came_by_then) || std::ranges::any_of(jumped_.packets, came_by_then);
 }
 
 void Sequencer::withdraw(Position position) {

@@ -21,7 +21,7 @@
 
 namespace tidelock::radio {
 
-inline constexpr Duration kOutage = 500ms;  // No shorter than the wait that it costs, so that such waits cannot add up.
+inline constexpr Duration kOutage = 500ms;     // A pause that long is no jitter.
 inline constexpr Position kReachPackets = 64;  // That one may overtake.
 
 struct SequencerOptions {
@@ -65,8 +65,8 @@ class Sequencer {
   // The rounds for which a capture has packets that came too late, or much too soon, and that nothing else has filled.
   const RoundSet& out_of_order() const { return out_of_order_; }
   bool has_flagged_gaps() const { return !missing_.empty(); }
-  // Where the stream has gone on after a gap, if it is only waiting for late packets before it believes that.
-  std::optional<Position> resumed_at() const;
+  bool holds_any_that_came_by(Time time) const;     // And has yet to judge.
+  void lose_patience() { options_.patience = 0s; }  // With the packets that are late now.
   // When a live packet last came that may belong in the feed.
   Time heard_at() const { return heard_at_; }
   bool holds_back() const { return !done() && (is_witnessed(waiting_) || is_witnessed(jumped_)); }

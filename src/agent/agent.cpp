@@ -38,7 +38,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                 [this](RunId run, ConnectionPtr connection, const Message& first) {
                   RunShare* share = share_of(run);
                   if (share == nullptr) return;
-                  if (first.type == Pull::kType) return share->receivers().adopt(std::move(connection), first);
+                  if (first.type == Pull::kType || first.type == Volunteering::kType)
+                    return share->receivers().adopt(std::move(connection), first);
                   share->logs().adopt(std::move(connection), first);
                 }),
       checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,

@@ -168,16 +168,23 @@ std::string describe_flags(const Status& status) {
 std::vector<std::string> describe_leftovers(const Status& status) {
   std::vector<std::string> kept;
   std::vector<std::string> dropped;
+  std::string kept_feed;  // The first.
   for (const LogStatus& log : status.logs) {
     for (const auto& [id, listing, report] : log.receivers) {
       const std::string whose = fmt::format("of feed {} on {}", log.name, status.machines.at(id).machine.name);
+      if (report.kept_bytes > 0 && kept.empty()) kept_feed = log.name;
       if (report.kept_bytes > 0)
         kept.push_back(fmt::format("rounds {} up to {} {}", report.kept.first, report.kept.end, whose));
       if (report.dropped_bytes > 0) dropped.push_back(fmt::format("{} bytes {}", report.dropped_bytes, whose));
     }
   }
   std::vector<std::string> lines;
-  if (!kept.empty()) lines.push_back("samples kept, which the log did not take: " + first_few(kept));
+  if (!kept.empty()) {
+    lines.push_back("samples kept, which the log did not take: " + first_few(kept));
+    lines.push_back(fmt::format(
+        "  to log them to a new run: tidelock read --run {0} --feed {1} --kept | tidelock feed --run NEW {1}",
+        status.name, kept_feed));
+  }
   if (!dropped.empty()) lines.push_back("samples dropped, for want of room: " + first_few(dropped));
   return lines;
 }

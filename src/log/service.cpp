@@ -72,6 +72,10 @@ void LogService::admit_source(LogId feed, std::uint64_t token) {
   if (logs_.contains(feed)) logs_.at(feed).fence_old_sources();
 }
 
+std::uint64_t LogService::admitted_source(LogId feed) const {
+  return host_.source_tokens.contains(feed) ? host_.source_tokens.at(feed) : 0;
+}
+
 void LogService::follow_directory() {
   const auto& layouts = host_.access.directory.logs;
   const auto was_mine = [&](const Abandoned& tail) { return tail.ensemble.includes(host_.access.self); };
@@ -92,6 +96,7 @@ HeldLog* LogService::find(RunId run, LogId log) {
 void LogService::receive(Session& session, const Message& message) {
   if (session.head) {
     well_formed(session.head->queued_bytes() <= kLogWindowBytes + kMaxMessageBytes, "frames beyond the window");
+    if (message.type != Append::kType) return session.head->send(message.type, message.head, {message.body});
     auto append = expect<Append>(message);
     append.to = session.head_is;
     return send(*session.head, append, {message.body});

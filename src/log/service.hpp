@@ -31,6 +31,7 @@ class LogService {
   void adopt(ConnectionPtr connection, const Message& first);
   // From now on, no other source may write to the feed while its head is here.
   void admit_source(LogId feed, std::uint64_t token);
+  std::uint64_t admitted_source(LogId feed) const;
   const Head* head(LogId log) const { return logs_.contains(log) ? logs_.at(log).head() : nullptr; }
   void scrub_some() { scrubber_.read_next(); }
 

@@ -45,7 +45,7 @@ void send_one_of(Connection& connection, Draw& draw) {
 void talk(Connection& connection, Lane lane, Draw& draw) {
   switch (lane) {
     case Lane::control: return send_one_of<Request, Report, PlanOffer>(connection, draw);
-    case Lane::log: return send_one_of<Fetch, Append, Replicate, Detour, Pull>(connection, draw);
+    case Lane::log: return send_one_of<Fetch, Append, Replicate, Detour, Pull, Volunteering>(connection, draw);
     case Lane::checkpoint: return send_one_of<WantSnapshots, Chunk>(connection, draw);
     default: return send_one_of<TrunkHello>(connection, draw);
   }

@@ -141,13 +141,6 @@ TEST_F(Packets, ALateStartIsFlaggedUpToALimit) {
   EXPECT_EQ(flagged().size(), 10'000);
 }
 
-TEST_F(Packets, TheGapAtTheStartAndLongOnesAreOutagesForWhichAnotherReceiverMayHaveTheSamples) {
-  stream(3, 10), wait(100ms), stream(110, 120), wait(1s), stream(1120, 1200);
-  EXPECT_EQ(receiver->backlog().outage_after(0), (Rounds{0, 3}));
-  EXPECT_EQ(receiver->backlog().outage_after(3), (Rounds{120, 1120}));
-  EXPECT_EQ(receiver->backlog().outage_after(1120), std::nullopt);
-}
-
 TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
   start(5), stream(0, 7);
   EXPECT_THAT(rounds(), ElementsAre(5, 6));
@@ -509,9 +502,10 @@ TEST_F(Packets, ThoseThatWaitForARivalKeepFlagsOffAndUseUpNoHold) {
   stream(0, 9000);
   for (Position number = 8000; number < 9000; ++number) wait(1ms), send(number, 111);
   stream(9000, 9010), receiver->quarantine().advance(now);
-  EXPECT_EQ(receiver->quarantine().first_round(), std::nullopt);
+  EXPECT_TRUE(receiver->quarantine().awaits_judgement());
   stream(9010, 10'500), receiver->quarantine().advance(now);
-  EXPECT_EQ(receiver->quarantine().first_round(), 9000);
+  EXPECT_TRUE(receiver->quarantine().awaits_judgement());
+  EXPECT_EQ(ready(), 9000);
   stream(10'500, 11'500);
   EXPECT_EQ(ready(), 11'500);
   EXPECT_EQ(tally().overflowed, 0);

@@ -32,6 +32,7 @@ Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOp
       silence_(options_.flag_silent, options_.hold, options_.rate),
       acked_(layout().tail.first),
       next_(acked_),
+      lacks_end_(options_.sender.token == 0),
       last_round_(access, feed),
       finder_(access, feed),
       heard_at_(access.loop.now()),
@@ -49,31 +50,74 @@ void Collector::look_for_old_flags() {
   });
 }
 
-void Collector::add_supplier(MachineId machine) {
-  suppliers_.try_emplace(
-      machine, access_, machine, machine == access_.self ? &own_ : nullptr, options_.hold,
-      [this, machine](StreamId stream, const std::vector<SampleSpan>& samples) {
-        return take({machine, stream}, samples);
-      },
-      [this] { advance(); });
+Supplier& Collector::add_supplier(SupplierId id) {
+  const MachineId machine = id < kFirstVolunteer ? static_cast<MachineId>(id) : kNoMachine;
+  const auto take_samples = [this, id](StreamId stream, const std::vector<SampleSpan>& samples) {
+    return take({id, stream}, samples);
+  };
+  FeedStreams* own = id == access_.self ? &own_ : nullptr;
+  return suppliers_.try_emplace(id, access_, machine, own, options_.hold, take_samples, [this] { advance(); })
+      .first->second;
 }
 
 void Collector::follow(const FeedList& list) {
   list_ = list;
   std::erase_if(suppliers_, [&](const auto& known) {
-    return !known.second.is_own() && !std::ranges::binary_search(list.machines, known.first);
+    const auto& [id, supplier] = known;
+    return !supplier.is_own() && !supplier.is_volunteer() && !std::ranges::binary_search(list.machines, id);
   });
   for (const MachineId machine : list.machines) add_supplier(machine);
 }
 
+void Collector::welcome(ConnectionPtr connection, const Volunteering& volunteering) {
+  const auto has_room_for = [&](VolunteerId id) {
+    const auto count = std::distance(suppliers_.lower_bound(kFirstVolunteer), suppliers_.end());
+    return suppliers_.contains(id | kFirstVolunteer) || std::cmp_less(count, kMostVolunteers);
+  };
+  if (!has_room_for(volunteering.id)) return;
+  add_supplier(volunteering.id | kFirstVolunteer).attach(std::move(connection), volunteering);
+  for (const VolunteerId id : volunteering.others) {
+    if (has_room_for(id)) add_supplier(id | kFirstVolunteer);
+  }
+  follow_volunteers();
+}
+
+void Collector::dismiss_sources_but(std::uint64_t token) {
+  std::erase_if(suppliers_, [&](const auto& known) {
+    return known.second.sender().token != 0 && known.second.sender().token != token;
+  });
+}
+
+Reception Collector::reception_of_volunteers() const {
+  Reception best = Reception::closed;
+  for (const auto& [id, supplier] : suppliers_) {
+    if (supplier.is_live_volunteer()) best = std::max(best, supplier.reception());
+  }
+  return best;
+}
+
+// It writes in the name of a volunteer's host, so that the head is drawn there unless it has one beside it.
+void Collector::follow_volunteers() {
+  std::erase_if(suppliers_, [](const auto& known) { return known.second.has_left(); });
+  HostId host = 0;
+  for (const auto& [id, supplier] : suppliers_) {
+    const HostId its_host = supplier.is_in_touch() ? supplier.sender().host : 0;
+    if (its_host != 0 && (host == 0 || its_host == access_.directory.machines[access_.self].host)) host = its_host;
+  }
+  if (options_.sender.token != 0 || host == 0) return;
+  if (std::exchange(options_.sender.host, host) != host && writer_) go_on_from(acked_);
+}
+
 void Collector::note_set_aside(const std::set<MachineId>& machines) {
-  for (auto& [machine, supplier] : suppliers_) supplier.note_set_aside(machines.contains(machine));
+  for (auto& [id, supplier] : suppliers_)
+    supplier.note_set_aside(!supplier.is_volunteer() && machines.contains(static_cast<MachineId>(id)));
 }
 
 void Collector::tick() {
   const Time now = access_.loop.now();
   const Duration elapsed = std::min(now - std::exchange(ticked_at_, now), kLongestTick);
   const bool is_open = layout().tail.state == TailState::open && !access_.directory.unproven;
+  follow_volunteers();
   // Flags that were never committed are decided again, since a machine may return while the feed is closed.
   if (!is_open && writer_) go_on_from(acked_);
   if (layout().tail.first > next_) go_on_from(layout().tail.first);
@@ -150,7 +194,6 @@ void Collector::note_refused(const Refused& refused) {
   go_on_from(refused.reason == Refusal::gap ? std::min(refused.round, acked_) : acked_);
   lacks_end_ = true;
   if (refused.reason != Refusal::conflict && refused.reason != Refusal::trimmed) return on_refused(refused);
-  ++conflicts_;
   other_wrote_at_ = access_.loop.now();
   find_end();
 }
@@ -211,7 +254,7 @@ void Collector::fetch() {
   const Rounds ahead{next_, std::min(end_, next_ + std::max<Round>(1, kPullBytes / frame_bytes()))};
   ByteSet lacking = got_.missing(bytes_of(ahead, frame_bytes()));
   for (const auto& [machine, supplier] : suppliers_) lacking.remove(supplier.coming());
-  const auto ask_for_offer = [&](MachineId machine, Supplier& supplier) {
+  const auto ask_for_offer = [&](SupplierId machine, Supplier& supplier) {
     for (const auto& [id, stream] : supplier.streams()) {
       ByteSpan wanted = hull_of(stream.offers(lacking));
       if (wanted.empty() || supplier.is_busy()) continue;
@@ -233,9 +276,17 @@ void Collector::fetch() {
 }
 
 void Collector::ask(Supplier& supplier, StreamId stream, ByteSpan wanted) {
+  if (lacks_end_ && !has_opened_) return;  // It would say that the log had gone back.
   const Round heard_end = heard_end_.value_or(0);
   const Round from = heard_end > 0 ? std::min(byte_of(next_), heard_end) : byte_of(next_);
-  supplier.ask({access_.directory.run, 0, feed_, layout().tail.epoch, acked_, {}, from, stream, wanted}, heard_end);
+  Pull pull{access_.directory.run, 0, feed_, layout().tail.epoch, acked_, {}, from, stream, wanted};
+  if (supplier.is_volunteer()) {
+    pull.notice = notice_;
+    for (const auto& [id, other] : suppliers_) {
+      if (other.is_live_volunteer() && other.reception() != Reception::closed) pull.volunteers.push_back(id);
+    }
+  }
+  supplier.ask(std::move(pull), heard_end);
 }
 
 // If two streams differ in a round, nothing of that round is taken from the second.

@@ -4,7 +4,10 @@
 // It alone decides that a byte is lost. It flags one only if later samples exist, or the antenna is silent
 // (silence.hpp), and every machine has denied having it or has been awaited in vain (supplier.hpp).
 //
-// Another writer may be at the same log: a second `receive` that was started by hand, the attendant, or `operate`. The
+// A `receive` that was started by hand, or that reads a capture, volunteers, and is then asked as a machine is. Each is
+// told of the others, so that a new head learns from the first whom else to await.
+//
+// Another writer may be at the same log: `feed`, `operate`, or the attendant if the feed has no receiver left. The
 // log keeps what reaches it first. So this goes on from the log's end, flags nothing while the other is adding rounds,
 // and claims the round of its next samples, so that the other's flags stop there.
 #pragma once
@@ -28,26 +31,31 @@ class Collector {
   Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOptions options);
 
   void follow(const FeedList& list);
+  void welcome(ConnectionPtr connection, const Volunteering& volunteering);
+  void dismiss_sources_but(std::uint64_t token);  // Of the volunteers; see Sender.
+  bool has_volunteers() const { return suppliers_.rbegin()->first >= kFirstVolunteer; }
+  Reception reception_of_volunteers() const;  // The best, of the live ones.
   void note_set_aside(const std::set<MachineId>& machines);
   void end_at(Round end) { end_ = end; }
   void note_sampled(Round round) { sampled_ = round; }  // By a clock. A gap up to there is believed, however long.
   void note_array(Round round, bool is_last) { silence_.note_array(round, is_last, access_.loop.now()); }
 
   Round acked() const { return acked_; }
-  std::uint64_t conflicts() const { return conflicts_; }
-  const std::string& notice() const { return notice_; }  // See Acked.
   bool is_flagging_silence() const { return silence_.is_flagging(); }
 
   // For a refusal that going on from the log's end does not mend. It tries again unless this throws.
   std::function<void(const Refused&)> on_refused = [](const Refused&) {};
 
  private:
-  using Origin = std::pair<MachineId, StreamId>;
+  using SupplierId = std::uint64_t;  // A MachineId, or a VolunteerId with its top bit set.
+  using Origin = std::pair<SupplierId, StreamId>;
+  static constexpr SupplierId kFirstVolunteer = SupplierId{1} << 63;
 
   const LogLayout& layout() const { return access_.directory.logs[feed_]; }
   std::size_t frame_bytes() const { return layout().frame_bytes; }
   Round byte_of(Round round) const { return first_byte_of(round, frame_bytes()); }
-  void add_supplier(MachineId machine);
+  Supplier& add_supplier(SupplierId id);
+  void follow_volunteers();
   void look_for_old_flags();
   void tick();
   void follow_hold();
@@ -73,7 +81,7 @@ class Collector {
   FeedStreams& own_;
   CollectorOptions options_;
   FeedList list_;
-  std::map<MachineId, Supplier> suppliers_;  // This machine is always among them.
+  std::map<SupplierId, Supplier> suppliers_;  // This machine is always among them.
   Silence silence_;
   Round end_ = kForever;
   Round sampled_ = 0;
@@ -88,8 +96,7 @@ class Collector {
   std::optional<LogWriter> writer_;
   std::optional<Round> claim_;
   bool has_opened_ = false;
-  bool lacks_end_ = false;  // It was refused, and must find where to go on from.
-  std::uint64_t conflicts_ = 0;
+  bool lacks_end_;  // It was refused, or began amid an epoch, and must find where to go on from.
   std::string notice_;
 
   LogReader last_round_;

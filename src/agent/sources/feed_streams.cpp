@@ -15,12 +15,6 @@ LogAccess in_the_background(LogAccess access) {
 
 Round reach_of(const StreamState& state) { return std::max(state.settled, state.held.end()); }
 
-ByteSet held_from(const ByteSet& held, Round first) {
-  ByteSet told = held.within(ByteSpan{first, kForever});
-  if (told.runs().size() > kMostPulledRuns) told.add({told.runs()[kMostPulledRuns].first, told.end()});
-  return told;
-}
-
 }  // namespace
 
 FeedStreams::FeedStreams(LogAccess access, Streams& streams, LogId feed)
@@ -83,8 +77,8 @@ Round FeedStreams::logged_end() const {
   return first_byte_of(std::max(committed_.value_or(0), layout().tail.first), layout().frame_bytes);
 }
 
-void FeedStreams::answer(const Pull& pull, Answer done) {
-  if (pull.epoch >= layout().tail.epoch) committed_ = pull.committed;
+void FeedStreams::answer(const Pull& pull, AnswerPull done) {
+  if (!pull.only_reads && pull.epoch >= layout().tail.epoch) committed_ = pull.committed;
   sound_.add(pull.sound);
   forget_oldest_runs(sound_);
   Pulled pulled{.list = list_};
@@ -96,11 +90,7 @@ void FeedStreams::answer(const Pull& pull, Answer done) {
                               static_cast<std::uint32_t>(std::min<Duration>(state.hold, 24h) / 1ms)});
   }
   if (pull.wanted.empty() || !entries_.contains(pull.stream)) return done(pulled, {});
-  auto give = [pulled = std::move(pulled), done = std::move(done)](const std::vector<SampleSpan>& samples) mutable {
-    for (const SampleSpan& span : samples) pulled.given.add({span.first, span.first + span.values.size()});
-    done(pulled, samples);
-  };
-  streams_.read(pull.stream, pull.wanted, life_.guard(std::move(give)));
+  streams_.read(pull.stream, pull.wanted, life_.guard(std::bind_front(std::move(done), std::move(pulled))));
 }
 
 void FeedStreams::look() {

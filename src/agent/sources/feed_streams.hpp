@@ -12,8 +12,6 @@ namespace tidelock {
 
 class FeedStreams {
  public:
-  using Answer = std::function<void(const Pulled&, const std::vector<SampleSpan>&)>;
-
   // It takes up the bookmarks that the feed has. Destroying it closes no stream, and removes no bookmark.
   FeedStreams(LogAccess access, Streams& streams, LogId feed);
 
@@ -28,7 +26,7 @@ class FeedStreams {
   void follow(FeedList list) { list_ = std::move(list); }
 
   // If nothing is wanted, `done` runs inside the call.
-  void answer(const Pull& pull, Answer done);
+  void answer(const Pull& pull, AnswerPull done);
   bool empty() const { return entries_.empty(); }
   ReceiverReport report() const;
 

@@ -2,12 +2,16 @@
 #pragma once
 
 #include "core/streams.hpp"
+#include "core/wire.hpp"
 #include "log/messages.hpp"
 
 namespace tidelock {
 
 inline constexpr std::size_t kPullBytes = 8 * kMiB;  // The most that is asked for at once, unless one frame is larger.
 inline constexpr std::size_t kMostPulledRuns = 4096;
+
+using VolunteerId = std::uint64_t;                  // Outlasts a process, if its samples do.
+inline constexpr std::size_t kMostVolunteers = 64;  // Of one feed.
 
 inline Round first_byte_of(Round round, std::size_t frame_bytes) {
   return round < kForever / frame_bytes ? round * frame_bytes : kForever;
@@ -31,6 +35,13 @@ inline void forget_oldest_runs(ByteSet& bytes) {
   if (runs.size() > kMostPulledRuns) bytes.remove({0, runs[runs.size() - kMostPulledRuns].first});
 }
 
+// See StreamNews::held.
+inline ByteSet held_from(const ByteSet& held, Round first) {
+  ByteSet told = held.within(ByteSpan{first, kForever});
+  if (told.runs().size() > kMostPulledRuns) told.add({told.runs()[kMostPulledRuns].first, told.end()});
+  return told;
+}
+
 struct Pull {
   static constexpr std::uint8_t kType = 10;
   RunId run = 0;
@@ -41,8 +52,24 @@ struct Pull {
   ByteSet sound;   // Committed with true samples, since the last answer. Other bytes must be compared with the log.
   Round from = 0;  // The answer need not tell of earlier bytes.
   StreamId stream = 0;
-  ByteSpan wanted;  // Of that stream; perhaps nothing.
-  TL_FIELDS(run, to, feed, epoch, committed, sound, from, stream, wanted)
+  ByteSpan wanted;                      // Of that stream; perhaps nothing.
+  std::vector<VolunteerId> volunteers;  // For a volunteer: those that a later head is to await.
+  std::string notice;                   // See Acked.
+  bool only_reads = false;              // It is not the head's, and says nothing of the log.
+  TL_FIELDS(run, to, feed, epoch, committed, sound, from, stream, wanted, volunteers, notice, only_reads)
+};
+
+// A receiver that no plan lists opens its connection to the head with this. The head then pulls, as from a machine.
+struct Volunteering {
+  static constexpr std::uint8_t kType = 12;
+  RunId run = 0;
+  Incarnation to = 0;
+  LogId feed = 0;
+  VolunteerId id = 0;
+  bool is_live = true;  // Otherwise it reads a capture, and is not awaited once it has gone.
+  Sender sender;
+  std::vector<VolunteerId> others;  // As the last head named them.
+  TL_FIELDS(run, to, feed, id, is_live, sender, others)
 };
 
 // See StreamState.
@@ -71,5 +98,35 @@ struct Pulled {
   FeedList list;
   TL_FIELDS(streams, given, list)
 };
+
+using AnswerPull = std::function<void(const Pulled&, const std::vector<SampleSpan>&)>;
+
+inline void check_pull(const Pull& pull, const Directory& directory) {
+  well_formed(pull.run == directory.run && pull.feed < directory.logs.size(), "a pull of no feed");
+  well_formed(pull.wanted.count() <= std::max<std::size_t>(kPullBytes, directory.logs[pull.feed].frame_bytes),
+              "a pull of too much");
+}
+
+inline void send_pulled(Connection& connection, Pulled pulled, const std::vector<SampleSpan>& samples) {
+  Buffers body;
+  for (const SampleSpan& span : samples) {
+    pulled.given.add({span.first, span.first + span.values.size()});
+    body.push_back(span.values);
+  }
+  send(connection, pulled, std::move(body));
+}
+
+// Throws Malformed unless they are among those that were wanted.
+inline std::vector<SampleSpan> samples_of(const Pulled& pulled, const Buffer& body, ByteSpan wanted) {
+  well_formed(pulled.given.count() == body.size() && pulled.given.within(wanted) == pulled.given,
+              "samples that were not asked for");
+  std::vector<SampleSpan> samples;
+  std::size_t offset = 0;
+  for (const ByteSpan span : pulled.given.runs()) {
+    samples.push_back({span.first, body.slice(offset, span.count())});
+    offset += span.count();
+  }
+  return samples;
+}
 
 }  // namespace tidelock

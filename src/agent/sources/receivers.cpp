@@ -61,15 +61,18 @@ void Receivers::follow(const std::shared_ptr<const Graph>& graph) {
     if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
     if (plan_.listing(id, access_.self) || plan_.logs[id].tail.head() == access_.self) feed_of(id);
   }
-  if (graph && !graph_ && !plan_.options.sources.empty() && (!feeds_.empty() || !streams_->list().empty())) {
-    graph_ = graph;
-    start_ = start_time_of(*graph);
-    access_.loop.offload([graph] { return sampling_of(*graph); }, life_.guard([this](const Sampling& sampling) {
-      sampling_ = sampling;
-      look();
-    }));
-  }
+  if (!graph_) graph_ = graph;
+  if (!plan_.options.sources.empty() && (!feeds_.empty() || !streams_->list().empty())) learn_sampling();
   look();
+}
+
+void Receivers::learn_sampling() {
+  if (!graph_ || std::exchange(needs_sampling_, true)) return;
+  start_ = start_time_of(*graph_);
+  access_.loop.offload([graph = graph_] { return sampling_of(*graph); }, life_.guard([this](const Sampling& sampling) {
+    sampling_ = sampling;
+    look();
+  }));
 }
 
 void Receivers::note_other_runs(const ClusterMap& map) {
@@ -148,16 +151,21 @@ RunId Receivers::rival_of(LogId id, const Feed& feed) const {
   return 0;
 }
 
+void Receivers::start_collector(LogId id, Feed& feed) {
+  feed.token = plan_.has_receiver(id) ? access_.loop.random() | 1 : 0;
+  feed.collector.emplace(
+      access_, id, feed.own,
+      CollectorOptions{.sender = {feed.token}, .rate = graph_->rate, .flag_silent = sampling_->flag_silent});
+}
+
 void Receivers::steer_collector(LogId id, Feed& feed) {
-  const bool leads = is_logging(plan_.state) && plan_.has_receiver(id) && plan_.logs[id].tail.head() == access_.self;
-  if (!leads || !sampling_) return feed.collector.reset();
-  if (!feed.collector) {
-    feed.token = access_.loop.random() | 1;
-    feed.collector.emplace(
-        access_, id, feed.own,
-        CollectorOptions{.sender = {feed.token}, .rate = graph_->rate, .flag_silent = sampling_->flag_silent});
-  }
-  logs_.admit_source(id, feed.token);
+  const bool has_receiver = plan_.has_receiver(id);
+  if (!leads(id) || !sampling_ || has_receiver != (feed.token != 0)) feed.collector.reset();
+  if (!feed.collector && leads(id) && sampling_ && has_receiver) start_collector(id, feed);
+  if (!feed.collector) return;
+  if (has_receiver) logs_.admit_source(id, feed.token);
+  feed.collector->dismiss_sources_but(logs_.admitted_source(id));
+  if (!has_receiver && !feed.collector->has_volunteers()) return feed.collector.reset();
   feed.collector->follow(list_of(id));
   feed.collector->note_set_aside(set_aside_);
   feed.collector->end_at(plan_.options.rounds);
@@ -180,32 +188,54 @@ void Receivers::obey(const RunDirective& directive) {
 
 void Receivers::adopt(ConnectionPtr connection, const Message& first) {
   if (!connection->may_write()) return;
+  if (first.type == Volunteering::kType) return welcome(std::move(connection), expect<Volunteering>(first));
   Session& session = sessions_.add(std::move(connection));
   session.connection->on_message = [this, &session](const Message& message) { answer(session, message); };
   answer(session, first);
 }
 
+// One that is turned away dials again.
+void Receivers::welcome(ConnectionPtr connection, const Volunteering& volunteering) {
+  const LogId id = volunteering.feed;
+  if (streams_ == nullptr || id >= plan_.logs.size() || !plan_.logs[id].is_feed || plan_.logs[id].borrowed) return;
+  if (!leads(id)) return;
+  const std::uint64_t token = volunteering.sender.token;
+  if (token != 0 && token != logs_.admitted_source(id)) {
+    Connection& fenced = *sessions_.add(std::move(connection)).connection;
+    fenced.on_message = [](const Message&) {};
+    return send(fenced, Refused{Refusal::fenced});
+  }
+  learn_sampling();
+  if (!sampling_) return;
+  Feed& feed = feed_of(id);
+  if (!feed.collector) start_collector(id, feed);
+  feed.collector->welcome(std::move(connection), volunteering);
+  steer_collector(id, feed);
+}
+
 void Receivers::answer(Session& session, const Message& message) {
   const auto pull = expect<Pull>(message);
-  well_formed(pull.run == plan_.run && pull.feed < plan_.logs.size(), "a pull of no feed");
-  well_formed(pull.wanted.count() <= std::max<std::size_t>(kPullBytes, plan_.logs[pull.feed].frame_bytes),
-              "a pull of too much");
+  check_pull(pull, plan_);
   well_formed(!session.is_busy && session.connection->queued_bytes() <= kMaxMessageBytes,
               "a collector that does not wait for its answer");
   if (!feeds_.contains(pull.feed)) return send(*session.connection, Pulled{.list = list_of(pull.feed)});
   session.is_busy = true;
   const auto reply = [&session](const Pulled& pulled, const std::vector<SampleSpan>& samples) {
-    Buffers body;
-    for (const SampleSpan& span : samples) body.push_back(span.values);
     session.is_busy = false;
-    send(*session.connection, pulled, std::move(body));
+    send_pulled(*session.connection, pulled, samples);
   };
   feeds_.at(pull.feed).own.answer(pull, session.life.guard(reply));
 }
 
 void Receivers::report(RunReport& report) const {
   for (const auto& [id, feed] : feeds_) {
-    if (!feed.own.empty() || plan_.listing(id, access_.self)) report.receivers.push_back(feed.own.report());
+    // So the attendant learns that this feed is not for it to flag.
+    const bool speaks_for_volunteers = feed.collector && !plan_.has_receiver(id);
+    const Reception volunteers = speaks_for_volunteers ? feed.collector->reception_of_volunteers() : Reception::closed;
+    if (!feed.own.empty() || plan_.listing(id, access_.self) || volunteers != Reception::closed) {
+      ReceiverReport& receiver = report.receivers.emplace_back(feed.own.report());
+      receiver.reception = std::max(receiver.reception, volunteers);
+    }
     if (feed.collector && feed.collector->is_flagging_silence()) report.silent_feeds.push_back(id);
   }
 }

@@ -1,5 +1,6 @@
 // One machine's part in the feeds of a run that have receivers. It keeps a stream for each feed that it is listed for,
-// answers those feeds' collectors, and runs the collector of each feed whose head is here.
+// answers those feeds' collectors, and runs the collector of each feed whose head is here. Any other feed has a
+// collector while it has volunteers.
 //
 // Streams and bookmarks outlive this, so a recovery or a restart of the agent costs no sample.
 #pragma once
@@ -21,7 +22,7 @@ class Receivers {
   void follow(const std::shared_ptr<const Graph>& graph);
   void note_other_runs(const ClusterMap& map);
   void obey(const RunDirective& directive);
-  void adopt(ConnectionPtr connection, const Message& first);  // Its first message is a Pull.
+  void adopt(ConnectionPtr connection, const Message& first);  // Its first message is a Pull, or Volunteering.
   void report(RunReport& report) const;
 
  private:
@@ -36,7 +37,7 @@ class Receivers {
     Feed(LogAccess access, Streams& streams, LogId feed) : own(access, streams, feed) {}
     FeedStreams own;
     std::optional<Collector> collector;
-    std::uint64_t token = 0;  // The collector's.
+    std::uint64_t token = 0;  // The collector's, or 0 if it is only for volunteers.
     Time closed_since = kNever;
     RunId yielded_to = 0;  // The rival that has its port.
   };
@@ -49,10 +50,14 @@ class Receivers {
   Feed& feed_of(LogId id);
   FeedList list_of(LogId id) const;
   StreamJob job_of(LogId id) const;
+  void learn_sampling();
   void take_up_streams();
   void look();
   void steer_stream(LogId id, Feed& feed);
+  bool leads(LogId id) const { return is_logging(plan_.state) && plan_.logs[id].tail.head() == access_.self; }
+  void start_collector(LogId id, Feed& feed);
   void steer_collector(LogId id, Feed& feed);
+  void welcome(ConnectionPtr connection, const Volunteering& volunteering);
   RunId rival_of(LogId id, const Feed& feed) const;
   void answer(Session& session, const Message& message);
 
@@ -60,7 +65,8 @@ class Receivers {
   Streams* streams_;
   const Plan& plan_;
   LogService& logs_;
-  std::shared_ptr<const Graph> graph_;  // Once a feed needs it.
+  std::shared_ptr<const Graph> graph_;
+  bool needs_sampling_ = false;
   std::optional<Sampling> sampling_;
   std::optional<std::int64_t> start_;
   std::uint64_t taken_up_for_ = 0;  // The submission.

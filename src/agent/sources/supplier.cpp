@@ -29,7 +29,10 @@ void Supplier::note_sound(const ByteSet& bytes) {
 
 void Supplier::wait(Duration time) {
   unanswered_for_ += time;
-  for (auto& [id, stream] : streams_) stream.unchanged_for += time;
+  for (auto& [id, stream] : streams_) {
+    stream.unchanged_for += time;
+    if (stream.reception == Reception::hearing) stream.chased_for += time;
+  }
 }
 
 void Supplier::ask(Pull pull, Round heard_end) {
@@ -45,12 +48,46 @@ void Supplier::ask(Pull pull, Round heard_end) {
   }));
 }
 
+void Supplier::attach(ConnectionPtr connection, const Volunteering& volunteering) {
+  hang_up();
+  connection_ = std::move(connection);
+  sender_ = volunteering.sender;
+  is_live_ = volunteering.is_live;
+  listen();
+  // It may be a new process, which has yet to say what it has.
+  streams_.clear();
+  answered_after_.reset();
+  unanswered_for_ = 0s;
+  asked_at_ = -kNever;
+}
+
+bool Supplier::has_left() const {
+  if (!is_volunteer() || connection_) return false;
+  const auto is_closed = [](const auto& known) { return known.second.reception == Reception::closed; };
+  return !is_live_ || is_excused() || (answered_after_ && std::ranges::all_of(streams_, is_closed));
+}
+
+Reception Supplier::reception() const {
+  if (is_excused()) return Reception::closed;
+  Reception best = answered_after_ ? Reception::closed : Reception::absent;
+  for (const auto& [id, stream] : streams_) {
+    if (stream.unchanged_for < hold_) best = std::max(best, stream.reception);
+  }
+  return best;
+}
+
 bool Supplier::connect() {
+  if (is_volunteer()) return connection_ != nullptr;
   const Machine& machine = access_.directory.machines[machine_];
   // In a copy of a cluster, the address of a machine that is down leads to the original's.
   if (connection_ || !(machine.up || is_set_aside_)) return connection_ != nullptr;
   dialled_ = machine.incarnation;
   connection_ = access_.network.dial(machine.address, Lane::log);
+  listen();
+  return true;
+}
+
+void Supplier::listen() {
   connection_->on_message = [this](const Message& message) { receive(message); };
   // Over a slow path one answer may take longer than a machine is awaited.
   connection_->on_progress = [this] {
@@ -58,13 +95,12 @@ bool Supplier::connect() {
     unanswered_for_ = 0s;
   };
   connection_->on_close = [this](const std::string&) { hang_up(); };
-  return true;
 }
 
 void Supplier::check_connection() {
   if (!connection_) return;
   const bool is_stuck = question_ && access_.loop.now() - heard_at_ > kConnectionPatience;
-  if (is_stuck || access_.directory.machines[machine_].incarnation != dialled_) hang_up();
+  if (is_stuck || (!is_volunteer() && access_.directory.machines[machine_].incarnation != dialled_)) hang_up();
 }
 
 void Supplier::hang_up() {
@@ -74,16 +110,8 @@ void Supplier::hang_up() {
 
 void Supplier::receive(const Message& message) {
   const auto pulled = expect<Pulled>(message);
-  well_formed(question_ && pulled.given.count() == message.body.size() &&
-                  pulled.given.within(question_->wanted) == pulled.given,
-              "samples that were not asked for");
-  std::vector<SampleSpan> samples;
-  std::size_t offset = 0;
-  for (const ByteSpan span : pulled.given.runs()) {
-    samples.push_back({span.first, message.body.slice(offset, span.count())});
-    offset += span.count();
-  }
-  take(pulled, samples);
+  well_formed(question_.has_value(), "an answer to no question");
+  take(pulled, samples_of(pulled, message.body, question_->wanted));
   on_answer_();
 }
 
@@ -103,19 +131,27 @@ void Supplier::take(const Pulled& pulled, const std::vector<SampleSpan>& samples
     update(stream, news, question.heard_end);
     stream.useless.remove({0, question.from});
     if (news.stream != question.stream || question.wanted.empty()) continue;
-    stream.useless.add(pulled.given.missing(news.held.within(question.wanted)));
+    ByteSet withheld = news.held.within(question.wanted);
+    for (const SampleSpan& span : samples) withheld.remove({span.first, span.first + span.values.size()});
+    stream.useless.add(withheld);
     stream.useless.add(take_(news.stream, samples));
   }
 }
 
-void Supplier::update(Stream& stream, const StreamNews& news, Round heard_end) {
+void Supplier::update(Stream& stream, const StreamNews& news, Round heard_end) const {
   const bool is_silent = news.reception == Reception::silent;
   const bool has_listened = is_silent && news.silent_ms != stream.silent_ms;
   if (has_listened || news.settled != stream.settled || news.reception == Reception::closed) stream.unchanged_for = 0s;
   // Packets that are marked invalid leave nothing to hold.
-  stream.reached = std::max({stream.reached, news.held.end(), news.reception == Reception::hearing ? news.settled : 0});
+  const bool has_got_there = news.reception == Reception::hearing || (is_volunteer() && news.settled > known_from_);
+  stream.reached = std::max({stream.reached, news.held.end(), has_got_there ? news.settled : 0});
   if (!is_silent || news.silent_ms < stream.silent_ms) stream.silent_after.reset();
-  if (stream.silent_after && news.silent_ms >= stream.silent_after->second + kMostSkewMs) {
+  if (news.settled >= stream.chased || (is_silent && news.silent_ms * 1ms >= hold_ / 2)) {
+    stream.chased = heard_end;
+    stream.chased_for = 0s;
+  }
+  const bool may_have_halted = stream.chased_for > kOverdue;
+  if (stream.silent_after && !may_have_halted && news.silent_ms >= stream.silent_after->second + kMostSkewMs) {
     stream.denied = std::max(stream.denied, stream.silent_after->first);
     stream.silent_after.reset();
   }

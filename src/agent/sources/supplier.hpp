@@ -1,8 +1,11 @@
 // One machine that may have a feed's samples, as the collector knows it: what it holds, and what it has denied.
 //
 // A stream denies a byte if it has settled past it, or was closed or still silent after later samples were known.
+// One that was behind the others may only have halted, and must have been silent for half of `hold`.
 // "Not yet" is no denial. A machine that does not answer, or a stream that does not move, is awaited for `hold`. It is
 // then excused until it does.
+//
+// A volunteer is judged as a machine is. It is a receiver that no plan lists, and so it makes the connection itself.
 #pragma once
 
 #include "agent/sources/feed_streams.hpp"
@@ -16,6 +19,8 @@ class Supplier {
     Round denied = 0;
     ByteSet useless;  // It could not read these, or they contradict another stream's.
     Duration unchanged_for{};
+    Round chased = 0;       // The furthest sample that was known when it had last got to the one before,
+    Duration chased_for{};  // and for how long it has since been hearing earlier ones.
     // While it is silent: the furthest sample that was known when it had been so for that long.
     std::optional<std::pair<Round, std::uint32_t>> silent_after;
 
@@ -24,11 +29,19 @@ class Supplier {
   // Takes the samples of an answer, and returns those of their bytes that it rejects.
   using Take = std::function<ByteSet(StreamId, const std::vector<SampleSpan>&)>;
 
-  // With `own` it is this machine. `on_answer` never runs inside a call.
+  // With `own` it is this machine, and with kNoMachine a volunteer. `on_answer` never runs inside a call.
   Supplier(LogAccess access, MachineId machine, FeedStreams* own, const Duration& hold, Take take, Task on_answer);
   Supplier(const Supplier&) = delete;
 
   bool is_own() const { return own_ != nullptr; }
+  bool is_volunteer() const { return machine_ == kNoMachine; }
+  void attach(ConnectionPtr connection, const Volunteering& volunteering);
+  const Sender& sender() const { return sender_; }
+  bool is_live_volunteer() const { return is_volunteer() && is_live_; }
+  bool has_left() const;  // A volunteer that need not be awaited.
+  // Its best stream's, or `closed` if it has been awaited in vain.
+  Reception reception() const;
+
   bool is_busy() const { return question_.has_value(); }
   Time asked_at() const { return asked_at_; }
   ByteSpan coming() const;  // What it has been asked for, unless the answer is overdue.
@@ -62,10 +75,11 @@ class Supplier {
   };
 
   bool connect();
+  void listen();
   void hang_up();
   void receive(const Message& message);
   void take(const Pulled& pulled, const std::vector<SampleSpan>& samples);
-  static void update(Stream& stream, const StreamNews& news, Round heard_end);
+  void update(Stream& stream, const StreamNews& news, Round heard_end) const;
 
   LogAccess access_;
   MachineId machine_;
@@ -74,6 +88,8 @@ class Supplier {
   Take take_;
   Task on_answer_;
   ConnectionPtr connection_;
+  Sender sender_;
+  bool is_live_ = true;
   bool is_set_aside_ = false;
   Incarnation dialled_ = 0;
   std::optional<Question> question_;

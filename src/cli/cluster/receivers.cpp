@@ -44,6 +44,10 @@ int serve(const Options& options) {
     if (options.for_agent && !is_needed) service->shut_down();
   });
   loop.run();
+  if (service->has_samples_in_memory()) {
+    throw Failure("the disk of " + options.dir +
+                  " has not taken all the samples; make room and start this again before the machine restarts");
+  }
   return 0;
 }
 

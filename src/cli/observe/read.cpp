@@ -1,9 +1,11 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
 #include "linux/cluster/cluster_reader.hpp"
+#include "linux/cluster/kept_samples.hpp"
 #include "linux/cluster/saved_observation.hpp"
 #include "linux/disk/file_io.hpp"
 
@@ -16,6 +18,7 @@ struct Options {
   SpanOptions span;
   bool follow = false;
   bool feed = false;
+  bool kept = false;
 };
 
 void print(const Frames& frames) {
@@ -46,16 +49,55 @@ Rounds resolve(const SpanOptions& span, ClusterLocation& cluster) {
   return {from.value_or(ClusterReader::kItsStart), to.value_or(kForever)};
 }
 
+// Where the log has nothing, it begins with flags: before a trim, and beyond the end of a feed that takes no input.
+void print_with_kept(Options& options, Rounds rounds) {
+  KeptSamples kept(options.cluster, options.output);
+  const Plan& plan = kept.plan();
+  const LogLayout& log = kept.layout();
+  options.cluster.run = {plan.name, plan.run};
+  const Round most = std::max<Round>(1, kLogBatchBytes / log.frame_bytes);
+  Round next = rounds.first == ClusterReader::kItsStart ? log.trimmed : rounds.first;
+  std::uint64_t filled = 0;
+  const auto print_up_to = [&](Round end, const Frames* logged) {
+    for (Round count = 0; next < end; next += count) {
+      count = std::min(most, end - next);
+      std::vector<std::byte> frames(count * log.frame_bytes, std::byte{0x80});
+      for (Round i = 0; logged != nullptr && i < count; ++i)
+        std::ranges::copy(logged->at(next + i), &frames[i * log.frame_bytes]);
+      filled += kept.fill(next, frames);
+      write_fully(STDOUT_FILENO, frames);
+    }
+  };
+  const RoundSet untrimmed = log.kept({next, rounds.end});
+  if (!untrimmed.covers(Rounds{next, rounds.end}))
+    fmt::print(stderr, "the log was trimmed up to round {}, so it has flags there for all that is not kept\n",
+               log.trimmed);
+  for (const Rounds part : untrimmed.runs()) {
+    print_up_to(part.first, nullptr);
+    ClusterReader reader(options.cluster, options.output, true, part, false);
+    while (const auto frames = reader.next()) print_up_to(frames->end(), &*frames);
+  }
+  print_up_to(std::min(rounds.end, std::max(kept.end(), log.trimmed)), nullptr);
+  fmt::print(stderr, "{} bytes of kept samples took the place of flags\n", filled);
+}
+
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("output", options->output, "The output")->required();
   options->span.add_to(app);
-  app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
-  app.add_flag("--feed", options->feed, "Read what an input node was fed, instead of an output");
+  auto* follow = app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
+  auto* feed = app.add_flag("--feed", options->feed, "Read what an input node was fed, instead of an output");
+  app.add_flag("--kept", options->kept, "With the samples that its receivers have kept, in the place of flags")
+      ->needs(feed)
+      ->excludes(follow);
   return [options] {
     fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kLogBatchBytes);
     const Rounds rounds = resolve(options->span, options->cluster);
+    if (options->kept) {
+      print_with_kept(*options, rounds);
+      return 0;
+    }
     ClusterReader reader(options->cluster, options->output, options->feed, rounds, options->follow);
     while (const auto frames = reader.next()) print(*frames);
     return 0;

@@ -29,15 +29,22 @@ void Silences::update(const Plan& plan, const Graph& graph, const RunReports& re
     feed.is_silent = is_expected && feed.epoch && feed.heard_at + kLeastSilence < liveliest.heard_at &&
                      feed.end + 1 < std::min(liveliest.end, plan.options.rounds);
   }
-  find_array_round(plan, graph);
+  find_array_round(plan, graph, reports);
 }
 
 // The median, which neither one more dead antenna nor one with a wrong clock can move. An antenna is a feed with the
 // same frames as those that have receivers.
-void Silences::find_array_round(const Plan& plan, const Graph& graph) {
+void Silences::find_array_round(const Plan& plan, const Graph& graph, const RunReports& reports) {
   array_round_ = 0;
-  if (plan.listed.empty()) return;
-  const std::uint32_t frame_bytes = plan.logs[plan.listed.begin()->first].frame_bytes;
+  const auto has_receivers = [&](LogId log) {
+    const Tail& tail = plan.logs[log].tail;
+    return plan.listed.contains(log) ||
+           (tail.state == TailState::open && reports.receiver(tail.head(), log) != nullptr);
+  };
+  LogId received = 0;
+  while (received < feeds_.size() && !has_receivers(received)) ++received;
+  if (received == feeds_.size()) return;
+  const std::uint32_t frame_bytes = plan.logs[received].frame_bytes;
   std::vector<Round> ends;
   for (LogId log = 0; log < feeds_.size(); ++log) {
     const bool is_antenna = plan.logs[log].frame_bytes == frame_bytes && !plan.logs[log].borrowed &&

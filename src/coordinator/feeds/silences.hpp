@@ -25,7 +25,7 @@ class Silences {
     bool is_given_up = false;  // By its collector.
   };
 
-  void find_array_round(const Plan& plan, const Graph& graph);
+  void find_array_round(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   std::vector<Feed> feeds_;
   Round array_round_ = 0;

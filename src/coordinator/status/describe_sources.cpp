@@ -84,10 +84,10 @@ void describe_backlog(const Plan& plan, const RunNeeds& needs, Status& status) {
       places.push_back(
           fmt::format("rounds {} up to {} on {}", report.unlogged.first, report.unlogged.end, plan.machines[id].name));
     }
-    status.problems.push_back(fmt::format("{}{} has samples that wait to be logged: {}{}", plan.logs[feed].title(),
-                                          late.size() > 1 ? fmt::format(", like {} more,", late.size() - 1) : "",
-                                          first_few(places),
-                                          is_logging(plan.state) ? "" : "; resume the run, or delete it"));
+    status.problems.push_back(fmt::format(
+        "{}{} has samples that wait to be logged: {}{}", plan.logs[feed].title(),
+        late.size() > 1 ? fmt::format(", like {} more,", late.size() - 1) : "", first_few(places),
+        is_logging(plan.state) ? "" : "; resume the run, or take them with `read --feed --kept` and delete it"));
     return;
   }
 }
@@ -102,7 +102,8 @@ void describe_sources(const Plan& plan, const RunReports& reports, const RunStee
     if (reports.latest(id) == nullptr) continue;
     for (const ReceiverReport& report : reports.latest(id)->receivers) {
       const std::optional<Listing> listing = plan.listing(report.feed, id);
-      if (listing || report.kept_bytes > 0 || report.dropped_bytes > 0)
+      const bool has_volunteers = report.reception != Reception::closed && plan.logs[report.feed].tail.head() == id;
+      if (listing || has_volunteers || report.kept_bytes > 0 || report.dropped_bytes > 0)
         status.logs[report.feed].receivers.push_back({id, listing.value_or(Listing::closing), report});
     }
   }

@@ -30,11 +30,17 @@ void ReceiverService::tick() {
   for (auto next = streams_.begin(); next != streams_.end();) {
     auto& [id, stream] = *next;
     const bool has_gone = !is_shutting_down_ && inode_of(places_.memory(id)) != stream.folder;
+    if (is_shutting_down_) stream.shelver.finish();
     has_jobs_ |= tend(id, stream);
     is_busy |= stream.receiver.is_running() || (!has_lost_its_disk && !stream.shelver.is_done());
     next = has_gone && !stream.receiver.is_running() ? streams_.erase(next) : std::next(next);
   }
   if (is_shutting_down_ && !is_busy) loop_.stop();
+}
+
+bool ReceiverService::has_samples_in_memory() const {
+  const auto has_some = [](const auto& each) { return each.second.shelver.has_samples_in_memory(); };
+  return !places_.has_lost_its_disk() && std::ranges::any_of(streams_, has_some);
 }
 
 // Says whether it has a job.

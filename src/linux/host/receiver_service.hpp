@@ -18,6 +18,7 @@ class ReceiverService {
   // folder goes.
   void shut_down() { is_shutting_down_ = true; }
   bool has_streams() const { return !streams_.empty(); }
+  bool has_samples_in_memory() const;
   bool has_jobs() const { return has_jobs_; }
 
  private:

@@ -106,13 +106,14 @@ FolderStreams::Stream& FolderStreams::change(StreamId id, Duration saved_within)
 }
 
 void FolderStreams::open(const StreamJob& job, RunId run, LogId feed) {
-  const auto known = std::ranges::find_if(streams_, [&](const auto& each) { return each.second.job.job == job; });
-  if (known != streams_.end() && known->second.job.feeds.contains({run, feed})) return;
-  JobFile& file = change(name_of(job), 0s).job;
-  if (file.feeds.empty()) file.opening = loop_.random();
-  // Runs that share a stream may each have an origin of their own.
-  const bool yields = !file.feeds.empty() && *file.feeds.begin() < std::pair(run, feed);
-  if (!yields) file.job = job;
+  const StreamId id = name_of(job);
+  if (const auto known = streams_.find(id); known != streams_.end()) {
+    const JobFile& file = known->second.job;
+    if (file.feeds.contains({run, feed}) && file.origins.contains(job.rehearsal_origin_s)) return;
+  }
+  JobFile& file = change(id, 0s).job;
+  if (file.feeds.empty()) file = {.job = job, .opening = loop_.random()};
+  file.origins.insert(job.rehearsal_origin_s);
   file.feeds.insert({run, feed});
 }
 

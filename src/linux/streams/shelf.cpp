@@ -19,7 +19,6 @@ namespace fs = std::filesystem;
 constexpr std::size_t kDigits = 8;
 constexpr std::string_view kDamaged = ".damaged";
 constexpr std::size_t kPiecesInMemory = 3;
-constexpr std::uint64_t kMarginBytes = 256 * kMiB;
 
 bool is_piece(const std::string& name) {
   return std::ranges::count(name, '-') >= 2 && name.find_first_not_of("0123456789abcdef-") == std::string::npos;
@@ -194,7 +193,7 @@ void StreamShelf::write(const std::vector<SampleSpan>& spans, std::uint64_t leav
   if (!fs::exists(folder_.parent_path())) throw Failure(folder_.parent_path().string() + " has gone");
   Folder folder(folder_);
   const std::string name = name_for(bytes);
-  const bool fits = folder.free_bytes() >= Buffer::total_size(parts) + leaving_bytes + kMarginBytes;
+  const bool fits = folder.free_bytes() >= Buffer::total_size(parts) + leaving_bytes;
   const DiskResult result = fits ? folder.replace(name, parts) : DiskResult::full;
   if (result != DiskResult::ok)
     throw Failure(folder_.string() + (result == DiskResult::full ? " has no room to spare" : " cannot be written"));

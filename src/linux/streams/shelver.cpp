@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kMoment = 1s;  // A failover is over by then, and so adds no load to the disks.
 constexpr Duration kDiskPeriod = 500ms;
 constexpr int kMostWrites = 4;
+constexpr std::uint64_t kMarginBytes = 256 * kMiB;
 
 ByteSet first_piece_of(const ByteSet& bytes) {
   ByteSet piece;
@@ -30,7 +31,7 @@ Shelver::Shelver(Loop& loop, const StreamPlaces& places, StreamId stream)
   needed_.add({0, kForever});
 }
 
-bool Shelver::is_done() const { return writes_ == 0 && (!ring_ || ring_->stretches().empty() || !trouble_.empty()); }
+bool Shelver::is_done() const { return writes_ == 0 && (!has_samples_in_memory() || has_failed_finally_); }
 
 void Shelver::tick() {
   if (!ring_) ring_ = SampleRing::find(memory_ / kRingFile);
@@ -87,14 +88,17 @@ void Shelver::release(std::span<const SampleRing::Stretch>& stretches, const Byt
 }
 
 void Shelver::write(const ByteSet& bytes) {
-  const std::uint64_t room = std::strtoull(read_text(memory_ / ".." / kRoomFile).value_or("").c_str(), nullptr, 10);
+  const bool is_final = is_finishing_ && ring_->writer() == 0;
+  const std::uint64_t claimed = std::strtoull(read_text(memory_ / ".." / kRoomFile).value_or("").c_str(), nullptr, 10);
+  const std::uint64_t room = is_finishing_ ? 0 : claimed + kMarginBytes;
   std::vector<SampleSpan> copied = ring_->copy(bytes);  // It may throw, so nothing is noted before.
   due_.remove(bytes);
   writing_.add(bytes);
   if (writes_++ == 0) wrote_at_ = loop_.now();
   const auto work = [this, room, spans = std::move(copied)] { return attempt([&] { shelf_.write(spans, room); }); };
-  workers_.submit(work, [this, bytes](const std::string& failure) {
+  workers_.submit(work, [this, bytes, is_final](const std::string& failure) {
     --writes_;
+    has_failed_finally_ = is_final && !failure.empty();
     writing_.remove(bytes);
     wrote_at_ = loop_.now();
     trouble_ = failure.empty() ? "" : "cannot keep samples beyond --hold: " + failure;
@@ -114,6 +118,7 @@ void Shelver::tidy() {
     is_listed_ |= failure.empty();
     tidied_at_ = loop_.now();
     if (!failure.empty()) trouble_ = failure;
+    has_failed_finally_ |= is_finishing_ && !is_listed_;
   });
 }
 

@@ -18,7 +18,11 @@ class Shelver {
 
   void tick();  // Throws Failure if the process lacks the means.
   const SampleRing* ring() const { return ring_.get(); }
-  bool is_done() const;  // All is on the disk that can be.
+  // The machine may be about to go off. So the last samples may take any room that is
+  // left.
+  void finish() { is_finishing_ = true; }
+  bool is_done() const;  // After that: all is on the disk that can be.
+  bool has_samples_in_memory() const { return ring_ && !ring_->stretches().empty(); }
   const std::string& trouble() const { return trouble_; }
 
  private:
@@ -41,6 +45,8 @@ class Shelver {
   bool is_tidying_ = false;
   Time tidied_at_ = -kNever;
   bool has_shed_ = false;
+  bool is_finishing_ = false;
+  bool has_failed_finally_ = false;
   std::string trouble_;  // Of the last write.
   WorkerPool workers_;
 };

@@ -22,6 +22,7 @@ std::string JobFile::text() const {
   if (job.start) text += fmt::format("start {}\n", *job.start);
   if (job.real) text += fmt::format("real {:d}\n", *job.real);
   text += fmt::format("origin {}\n", job.rehearsal_origin_s);
+  for (const std::int64_t origin : origins) text += fmt::format("wanted_origin {}\n", origin);
   for (const auto& [run, feed] : feeds) text += fmt::format("open {:016x} {}\n", run, feed);
   return fmt::format("{}opening {}{}{}\n", text, opening, kCommandLine, job.command);
 }
@@ -41,6 +42,7 @@ JobFile JobFile::parse(const std::string& text) {
     if (word == "start") values >> file.job.start.emplace();
     if (word == "real") values >> file.job.real.emplace();
     if (word == "origin") values >> file.job.rehearsal_origin_s;
+    if (std::int64_t origin = 0; word == "wanted_origin" && values >> origin) file.origins.insert(origin);
     if (word == "opening") values >> file.opening;
     std::pair<RunId, LogId> feed;
     if (word == "open" && values >> std::hex >> feed.first >> std::dec >> feed.second) file.feeds.insert(feed);

@@ -15,6 +15,7 @@ struct JobFile {
 
   StreamJob job;
   std::set<std::pair<RunId, LogId>> feeds;  // That have the stream open.
+  std::set<std::int64_t> origins;           // Their rehearsals', which may differ. `job` has one of them.
   std::uint64_t opening = 0;                // Differs each time that it is opened, and then the receiver starts anew.
 };
 

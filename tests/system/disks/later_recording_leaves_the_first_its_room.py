@@ -3,7 +3,8 @@
 
 On disks of 600 MiB, `sky` retains 300 MiB. Then `scan` is submitted, which is to record 450 MiB, and is fed for as
 long as it takes anything. Then `sky` is fed 400 MiB.
-That is refused, so the disks are larger for a moment.
+That is refused, which is all that happens in the case `refused`. In the others the disks are larger while `scan` is
+submitted again.
 
 Right: all of that is acknowledged. Seen: `scan` takes the room that `sky` had claimed, and `sky` stands for good short
 of its retention, so it never trims. With --control `scan` has no last round, and is fed the same: then it gives way.
@@ -12,7 +13,7 @@ each agent is then restarted, and a new head must not take what the last one was
 
 It needs `unshare`, and mounts small file systems of its own."""
 # Bug: 1600
-# Cases: output, restarts
+# Cases: output, restarts, refused
 import os
 import shutil
 import subprocess
@@ -35,7 +36,8 @@ with Lab() as lab:
         need(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "d", disk]).returncode == 0, "mount")
 
     def submit(name, *options):
-        done = submit_and_shrink(lab, lab.graph, "--name", name, "--machines", 3, *options)
+        words = lab.graph, "--name", name, "--machines", 3, *options
+        done = submit_and_shrink(lab, *words) if "--rounds" in options else lab("submit", *words)
         need(done.returncode == 0, said(done))
 
     def takes(run, mib, patience_s):
@@ -63,6 +65,8 @@ with Lab() as lab:
             lab.graph.write_text(GRAPH + f"frame = {FRAME}\n")
         refused = lab("submit", lab.graph, "--name", "scan", "--rounds", 450 * IN_A_MIB)
         assert refused.returncode == 2 and "together with run sky" in said(refused), said(refused)
+        if "refused" in sys.argv:
+            sys.exit(int(not takes("sky", 400, 20)))
         submit("scan", "--rate", 3000, *([] if "--control" in sys.argv else ["--rounds", 450 * IN_A_MIB]))
         if IS_OUTPUT:
             feed(lab, bytes(F * (450 * IN_A_MIB - 100)), 0, "--run", "scan")

@@ -5,7 +5,7 @@ A digitiser sends its packets in one burst each second, with none missing. The f
 start. Both old receivers are ended in the first pause between two bursts, and the samples until the new ones listen are flagged. Even with a command that starts
 at once, the part of a round that they held is. With CONTROL=1 the same packets are sent evenly, and nothing is lost.
 
-Cause: Forwarder::warmth (radio/packets/forwarder.cpp) says deaf after 0.4 s of silence, since it goes by the last interval alone, which lies within a burst; and
+Cause: Forwarder::warmth says deaf after 0.4 s of silence, since it goes by the last interval alone, which lies within a burst; and
 Sources::may_linger (src/agent/sources/sources.cpp) ends an outdated receiver for good at the first look that finds it deaf."""
 # Bug: 784
 import sys

@@ -5,7 +5,7 @@ the only one with samples".
 One packet in four is lost before it reaches any machine, so the head and its standby have the very same samples. `drain` of the head never ends, and status
 blames the standby. With `slight`, one in 25 is lost, and it ends at once.
 
-Since the fix of 600, a receiver that loses over 1 packet in 10 says that it is cold (radio/packets/forwarder.cpp). Receivers::both_are_lossy in
+Since the fix of 600, a receiver that loses over 1 packet in 10 says that it is cold. Receivers::both_are_lossy in
 coordinator/feeds/standbys.cpp knows only of two that say `lossy`, so no standby is ever ready, and place_for_head waits for one."""
 # Bug: 662
 # Cases: slight

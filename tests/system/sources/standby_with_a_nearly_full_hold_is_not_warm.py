@@ -4,7 +4,7 @@
 As in 789, the standby is cut off from the head alone. The head is killed just before the standby's hold is full of rounds that have long been logged. Status is clean, and
 names it as warm. It has no room left for the time that the failover takes, and drops those samples. With CONTROL=1 nothing is cut, and nothing is lost.
 
-Cause: Forwarder::warmth (radio/packets/forwarder.cpp) said cold only once samples have been dropped, and not while it has too little room to bridge a failover.
+Cause: Forwarder::warmth said cold only once samples have been dropped, and not while it has too little room to bridge a failover.
 
 It needs `nft` and root, since a machine's sockets are known by their group."""
 # Bug: 913

@@ -197,6 +197,18 @@ TEST_F(Stream, AFullDiskDropsTheOldestOnlyBeyondTheHoldAndCountsThem) {
   EXPECT_TRUE(run_until(loop, [&] { return agent->look(id).dropped_bytes == 900'000 - held.count(); }));
 }
 
+TEST_F(Stream, AtTheEndItsLastSamplesTakeTheRoomThatItWasToLeave) {
+  agent->leave_room(kForever / 2);
+  open();
+  hear({0, 200'000}, 2s);
+  ASSERT_TRUE(run_until(loop, [&] { return !shelver->trouble().empty(); }));
+  receiver.reset();
+  shelver->finish();
+  ASSERT_TRUE(run_until(loop, [&] { return shelver->is_done(); }));
+  cut_power();
+  EXPECT_EQ(read(), set_of({{0, 200'000}}));
+}
+
 TEST_F(Stream, ADamagedPieceIsNeverGivenOutAndIsNamed) {
   open();
   hear({0, 5000}, 2s);

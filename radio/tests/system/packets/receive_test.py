@@ -49,7 +49,8 @@ class Case(unittest.TestCase):
         """A process that has said where it listens."""
         output = self.enterContext(tempfile.TemporaryFile())
         process = self.enterContext(subprocess.Popen([PROGRAM, *map(str, command), "--listen", at], stdout=output,
-                                                     stderr=subprocess.PIPE, text=True))
+                                                     stderr=subprocess.PIPE, text=True,
+                                                     env=os.environ | {"TMPDIR": str(self.scratch)}))
         self.addCleanup(process.kill)
         line = process.stderr.readline()
         self.assertIn("listening on", line)
@@ -208,7 +209,7 @@ class Receive(Case):
         self.stream(range(110, 500), first, second)
         first.kill()
         self.stream(range(500, 1500), second)
-        self.assertGreater(self.last_counts(second)["conflicts"], 0)
+        self.assertEqual(self.last_counts(second)["packets"]["missing"], 10)
         self.assert_logged(1500)
 
     def test_a_receiver_that_is_stopped_logs_what_it_has_and_the_next_flags_the_time_between(self):

@@ -4,7 +4,7 @@
 As in 834, two receivers get one stream, and one gets it a second later and misses one early packet. But the graph has --flag-silent, and the interference that saturates the frames lasts for 3 s,
 with a clean frame between the bursts. The antenna is never silent. The slow receiver logs flags beyond the log's end, in the place of true samples that both receive. With LAG=0 none is lost.
 
-Cause: Forwarder::show_life (radio/packets/forwarder.cpp) takes eight looks at flags for the attendant's work, whoever logged them."""
+Cause: Forwarder::show_life takes eight looks at flags for the attendant's work, whoever logged them."""
 # Bug: 919
 import sys
 sys.dont_write_bytecode = True

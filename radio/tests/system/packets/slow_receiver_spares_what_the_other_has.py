@@ -4,7 +4,7 @@
 Two receivers get one stream. One gets it a second later, and misses one early packet. There is no attendant. Now and then interference saturates a frame of 4-bit samples. The slow
 receiver sees that the log ends in flags, and logs a round of flags beyond it, in the place of true samples that both go on to receive. With LAG=0 none is lost.
 
-Cause: Forwarder::show_life (radio/packets/forwarder.cpp) takes any round of flags at the log's end for the attendant's."""
+Cause: Forwarder::show_life takes any round of flags at the log's end for the attendant's."""
 # Bug: 834
 import sys
 sys.dont_write_bytecode = True

@@ -1,0 +1,34 @@
+# A receiver that a user starts volunteers to the head
+
+**The problem.** [The collector](the-collector.md) served only receivers that the plan lists. One that was started by hand, or that read a capture, still had `Forwarder` and `Spool`.
+It wrote to the log itself, so of two such receivers the faster flagged what the other held ([2700](../bugs/2700-a-receiver-flags-what-another-holds.md)). None of that code ran in the simulator.
+
+| option | why not, or why |
+|---|---|
+| Each runs a collector over its own folder, as first designed. | It deletes the old code, and keeps the loss: each collector knows only its own stream. |
+| Each pushes, and the log's head merges their partly flagged rounds. | That is a second collector, inside the log. |
+| The plan lists them. | They have no agent, no port and no machine. A write to etcd at each start would also keep one from starting while etcd is away. |
+| **Each dials the head, which pulls from it over that connection.** | Chosen. `Supplier` already had every rule for a machine that is late, frozen or gone. |
+
+Only the last was built.
+
+## The rules
+
+- **A live one is a small machine.** It has the ring, the shelver and the bookmarks, in one process. Its name is its folder's, so its successor is the same volunteer.
+- **Each pull names the other volunteers.** A new head thus learns from the first whom else to await. If none that it had was there to say so, it flags nothing in its first 1.5 s.
+- **A capture volunteers too,** and answers from memory. We had planned a small sender for it, and found that it needed the collector's claims and its patience with other writers all over again. It is never awaited, since the file is still there.
+- **The attendant stands back** while the head reports a live volunteer, or is still awaiting one. After that the feed has no receiver, and is flagged as a dead sender's is.
+- **The collector writes in a volunteer's name,** so the head still moves to that host.
+
+## What the old tests found
+
+Of 170 cases with real receivers, 165 passed at the first try.
+
+- **Epoch 0 is a real epoch.** We took it for "no head has pulled", and for "this reader is no head". The second would have let `read --kept` move bookmarks back.
+- **A receiver that was seconds behind, and halted for one, was taken for silent** ([1361](../bugs/1361-outage-is-conceded-too-soon.md)). The collector had always done that, for listed machines too. A stream that has been hearing earlier samples for 0.4 s after later ones were known must now be silent for half of `--hold`.
+
+## What it costs
+
+- One pull of 8 MiB is under way at a time, where a writer had a window of 32. That bounds a distant station.
+- A killed receiver is awaited at the next lost packet, as a dead machine is.
+- The head no longer sees how long a volunteer's frames queue on their way, which was one of the signs of a slow path.

@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+"""A feed has lost its quorum for good, and its receiver has heard on. `read --kept` gives the log and then those
+samples, while the run waits and once it is stopped. With `folder` no cluster runs by then."""
+# Bug: 2703
+# Cases: folder
+import os
+import signal
+import sys
+
+from support.lab import (FRAME, PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, frame, need, ok,
+                         power_off, said, until, write_graph)
+
+
+def send_for(seconds):
+    end = digitiser.sent + seconds * PER_SECOND
+    need(until(lambda: digitiser.sent >= end, 60), "the digitiser stands still")
+
+
+def has_all():
+    done = c("read", "--feed", "dish", "--kept")
+    print(said(done).strip()[-100:])
+    return ok(done)[first * FRAME:] == b"".join(map(frame, range(first, digitiser.sent)))
+
+
+with Lab() as c:
+    if "folder" in sys.argv:
+        c.ports = {"any": 14000}
+        write_graph(c, RECEIVE.replace("$PORT", "14000"))
+        c.run()
+    else:
+        cluster_with_ports(c, 5)
+        write_graph(c, RECEIVE)
+        ok(c("submit", c.graph, "--machines", 5))
+    need(until(lambda: c.healthy() and dish(c).get("source_pid"), 60), "no source")
+    digitiser = Digitiser(c)
+    need(until(lambda: dish(c).get("acked", 0) > 2 * PER_SECOND, 60), "no samples")
+    first, pids = PER_SECOND, [machine["pid"] for machine in c.status()["machines"]]
+    if "folder" in sys.argv:
+        c.procs["run"].send_signal(signal.SIGSTOP)
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+    else:
+        power_off(c, set(c.machines) - set(dish(c)["machines"][:2]))
+    send_for(4)
+    digitiser.on = False
+    digitiser.join()
+    if "folder" in sys.argv:
+        c.kill("run")
+    assert until(has_all)
+    assert len(ok(c("read", "--feed", "dish"))) < (digitiser.sent - 2 * PER_SECOND) * FRAME, "the feed has not waited"
+    if "folder" not in sys.argv:
+        ok(c("stop"))
+        assert has_all()

@@ -1,0 +1,56 @@
+#!/usr/bin/python3
+"""Two receivers that a user has started get one stream. One misses a few packets, while the other, which has them, is
+paused. No round may be flagged.
+
+With `failover` the head dies meanwhile, so the next has never heard from the one that is paused. With `late` that one
+stays paused until the rounds are flagged. Then it keeps the samples, and `read --kept` has them."""
+# Bug: 2700
+# Cases: failover, late
+import os
+import signal
+import socket
+import sys
+import time
+
+from support.lab import F, FLAG, START, Lab, T, feed_status, need, ok, until, vdif
+
+RATE, MISSED, TOTAL = 100, range(110, 115), 140
+SAMPLES = b"\x05" * F
+
+with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
+    def send(numbers):
+        for number in numbers:
+            for port in [7149] if number in MISSED else [7148, 7149]:
+                wire.sendto(vdif(number, RATE, SAMPLES), ("127.0.0.1", port))
+            time.sleep(1 / RATE)
+
+    def acked():
+        return feed_status(c, "dish")["acked"]
+
+    c.cluster(5)
+    ok(c("submit", c.graph, "--machines", 5, "--fixed-heads"))
+    for port in (7148, 7149):
+        c.start(str(port), [T, "receive", *c.at, "dish", "--station", 1, "--listen", f"127.0.0.1:{port}", "--start",
+                            START, "--sample-rate", RATE * F // 2, "--hold", 10 if "late" in sys.argv else 120])
+        need(until(lambda: "listening" in (c.root / f"{port}.log").read_text()), "receive did not start")
+    send(range(100))
+    need(until(lambda: acked() == 100), "nothing is logged")
+    c.sig("7149", signal.SIGSTOP)
+    if "failover" in sys.argv:
+        c.kill(feed_status(c, "dish")["machines"][0])
+    send(range(100, TOTAL))
+    need(until(lambda: acked() >= MISSED[0], 60), "the first receiver's samples are not logged")
+    is_flagged = until(lambda: acked() > MISSED[0], 60 if "late" in sys.argv else 4)
+    c.sig("7149", signal.SIGCONT)
+    need(until(lambda: acked() == TOTAL, 60), "the feed did not go on")
+    if "late" not in sys.argv:
+        assert ok(c("read", "--feed", "dish")) == SAMPLES * TOTAL
+        sys.exit(0)
+
+    assert is_flagged and ok(c("read", "--feed", "dish")).count(FLAG) == len(MISSED) * F
+    os.environ["TMPDIR"] = str(c.root)
+    assert until(lambda: "--kept" in (c.root / "7149.log").read_text())
+    assert ok(c("read", "--feed", "dish", "--kept")) == SAMPLES * TOTAL
+    c.sig("7149", signal.SIGTERM)
+    assert c.procs["7149"].wait(60) == 0
+    assert ok(c("read", "--feed", "dish", "--kept")) == SAMPLES * TOTAL
