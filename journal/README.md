@@ -918,6 +918,10 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2590: An order to release a copy, under a forged plan, stopped the agent](bugs/2590-release-under-a-forged-plan.md)
 - [2591: A head with a slow disk sealed its log, only to lead it again](bugs/2591-slow-head-seals-to-stay.md)
 - [2740: A layout's delays were named, and not applied](bugs/2740-layouts-delay-is-not-applied.md)
+- [2680: A stop dropped the last samples that had been heard](bugs/2680-stop-drops-the-last-samples.md)
+- [2681: A machine that was down was unlisted before its successor had any samples](bugs/2681-unlisted-before-its-successor-has-samples.md)
+- [2682: A failed run was resumed by the write that trimmed its input](bugs/2682-resumed-as-its-input-is-trimmed.md)
+- [2683: A receiver's first seconds counted towards the wait for it](bugs/2683-held-back-samples-shorten-the-wait.md)
 - [2516: VDIF in two's complement was logged as offset binary](bugs/2516-twos-complement-passes.md)
 - [2513: A zone or a unit in a comment was ignored](bugs/2513-a-zone-in-a-comment-is-ignored.md)
 - [2514: A real layout with no site was put in the Murchison](bugs/2514-real-layout-is-put-in-the-murchison.md)

@@ -29,7 +29,7 @@ The design had the head send its commit mark. That is not enough, since the log 
 
 A bookmark also stays behind its own receiver. Otherwise the packets of a late stream would be deleted as they came, behind the flags.
 
-A receiver runs on for a moment after a stop. If that were kept, every stop would leave samples that bar a `drain`. So a remainder that ends within 2 s of the log's end is dropped, and a longer one stays whole.
+A stop at first dropped a short remainder, or every stop would have barred a `drain`. It now [logs it](../bugs/2680-stop-drops-the-last-samples.md).
 
 ## Silence
 
@@ -65,6 +65,7 @@ Each of these was in the first version, and none would have shown in a healthy r
 
 After those, 5,000 fresh `--sources` seeds had 1,645 feeds with receivers, and none broke a check of theirs. One seed with no feed did not finish, with a plugin's output being made again in place; that mechanism has since gone.
 Five planted bugs were caught within 120 seeds each. The sixth, which drops samples that differ from the log, was missed in 600: few seeds have a machine that returns after its 10 s while the run goes on.
+A fault that outlasts that wait was added, and deletions are judged after the run's end too. It is now caught within 200 seeds.
 
 On a host with ten runnable processes for each core, a dead antenna fell 4.1 s behind. The host's stalls look like bursts, and lengthen the wait.
 

@@ -126,6 +126,7 @@ void SimStreams::tick() {
         !stream.command.starts_with("broken") && !lacks_port(*this, stream.command)) {
       stream.is_running = true;
       stream.heard_at = stream.wrote_at = now();
+      stream.trusts_at = now() + proof_time;
       stream.state.reception = Reception::silent;
       stream.state.silent_for = 0s;
     }
@@ -143,7 +144,8 @@ void SimStreams::run_receiver(Stream& stream) {
   if (!stream.queued.empty()) stream.heard_at = now();
   for (; !stream.queued.empty(); stream.queued.pop_front()) {
     const auto [came_at, packet] = stream.queued.front();
-    if (packet.first > state.settled && now() - came_at < kPatience && !stream.users.empty()) break;
+    const bool is_doubted = now() < stream.trusts_at || (packet.first > state.settled && now() - came_at < kPatience);
+    if (is_doubted && !stream.users.empty()) break;
     state.held.add(packet);
     state.settled = std::max(state.settled, packet.end);
   }

@@ -26,6 +26,7 @@ class SimStreams final : public Streams {
   void freeze_receivers(Duration time) { frozen_until_ = now() + time; }
   bool is_absent(const std::string& antenna) const;
   std::size_t count_running(const std::string& command) const;
+  Duration proof_time{};  // For so long a receiver that has started hears, and holds everything back.
   std::uint64_t bytes_read() const { return bytes_read_; }
   std::function<void(const std::string& antenna, const ByteSet&)> on_lost;     // With a process, or the power.
   std::function<void(const std::string& antenna, const ByteSet&)> on_deleted;  // Since no bookmark has them.
@@ -54,6 +55,7 @@ class SimStreams final : public Streams {
     Round next_durable_end = 0;                    // and below this it soon will be.
     bool is_running = false;
     Time starts_at{};
+    Time trusts_at{};
     Time heard_at{};  // Or when it started.
     Time wrote_at{};
 

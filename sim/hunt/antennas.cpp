@@ -5,6 +5,7 @@
 #include <cstring>
 #include <sstream>
 
+#include "agent/sources/collector.hpp"
 #include "client/feed_client.hpp"
 #include "world/violation.hpp"
 
@@ -47,6 +48,9 @@ Antennas::Antennas(SimCluster& cluster, const Scenario& scenario, Referee& refer
   sky_->is_saved = [&referee](LogId feed, Round round) {
     return round < referee.confirmed(feed) || referee.drives().was_saved(feed, round, std::nullopt);
   };
+  if (random_.chance(0.3)) {
+    for (SimMachine& machine : cluster.machines()) machine.streams().proof_time = random_.between(0s, 2s);
+  }
   if (random_.chance(0.7)) strike_now_and_then();
 }
 
@@ -74,7 +78,7 @@ void Antennas::strike_now_and_then() {
       spdlog::warn("FAULT {}: {}, for {} ms", fault, machine.computer().name(), time / 1ms);
       ++tally_["fault: " + fault];
     };
-    switch (random_.below(4)) {
+    switch (random_.below(5)) {
       case 0:
         note("kill receivers");
         machine.streams().kill_receivers(time);
@@ -86,6 +90,12 @@ void Antennas::strike_now_and_then() {
       case 2:
         note("lose a machine's packets");
         deaf_until_[&machine] = world.now() + time;
+        break;
+      case 3:
+        note("outlast the wait for the only machine that heard");
+        for (const SimMachine& other : cluster_.machines()) deaf_until_[&other] = world.now() + 100ms;
+        deaf_until_.erase(&machine);
+        machine.streams().freeze_receivers(CollectorOptions{}.hold + 500ms);
         break;
       default:
         note("silence an antenna");

@@ -25,11 +25,21 @@ void Breakdown::judge_plan(const Plan& before) {
 }
 
 void Breakdown::mend_in_time(const Status& status) {
+  if (is_for_good_) return;
   const auto is_short = [&](const LogStatus& log) { return log.is_feed && log.committed < scenario_.options.rounds; };
   const bool is_logged = !status.logs.empty() && std::ranges::none_of(status.logs, is_short);
   if (!cluster_.plan().failed() || (cluster_.plan().under_way() && !is_logged)) return;
   is_mended_ = true;
-  cluster_.submit(scenario_.graph, scenario_.options, 20s);
+  try {
+    cluster_.submit(scenario_.graph, scenario_.options, 20s);
+  } catch (const BadInput&) {
+    const auto is_cut_off = [&](const LogLayout& log) { return log.is_feed && log.trimmed > 0; };
+    const auto was_filled = [](const SimMachine& machine) { return machine.computer().drive().was_limited(); };
+    if (std::ranges::none_of(cluster_.machines(), was_filled) || std::ranges::none_of(cluster_.plan().logs, is_cut_off))
+      throw;
+    is_for_good_ = true;
+    ++tally_["failed graphs whose input was trimmed for want of room"];
+  }
 }
 
 }  // namespace tidelock::sim

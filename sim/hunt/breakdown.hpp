@@ -17,12 +17,15 @@ class Breakdown {
 
   void judge_plan(const Plan& before);
   void mend_in_time(const Status& status);
+  // A disk was filled, and so the run has obeyed its retention, and has rightly been refused.
+  bool is_for_good() const { return is_for_good_; }
 
  private:
   SimCluster& cluster_;
   const Scenario& scenario_;
   Tally& tally_;
   bool is_mended_ = false;
+  bool is_for_good_ = false;
 };
 
 }  // namespace tidelock::sim

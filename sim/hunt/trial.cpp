@@ -60,6 +60,7 @@ class Trial {
 
  private:
   const Plan& plan() const { return cluster_.plan(); }
+  bool is_broken() const { return breakdown_ && breakdown_->is_for_good(); }
 
   void add_machines() {
     AgentConfig config{.cores = scenario_.cores, .log_tuning = scenario_.tuning};
@@ -99,7 +100,7 @@ class Trial {
 
   void outlast() {
     nemesis_->ease_off();
-    for (const Time began = world_.now(); plan().state != RunState::done; look()) {
+    for (const Time began = world_.now(); plan().state != RunState::done && !is_broken(); look()) {
       check(world_.now() - began < kTimeToRecover, "outlasts", "one fault has held the run up for good");
     }
   }
@@ -112,6 +113,7 @@ class Trial {
       return awaited.empty() ? rack_judge_->still_awaited() : awaited;
     };
     for (std::string awaited = still_awaited(); !awaited.empty(); awaited = still_awaited()) {
+      if (is_broken()) break;
       if (world_.now() - began > kTimeToRecover) {
         spdlog::info("{}\n{}", to_text(clients_->status()), to_json(clients_->status()));
         check(false, "finishes", "{}", awaited);

@@ -45,7 +45,12 @@ class Drive {
   void plant(const std::string& path, std::string_view bytes);  // For setting the scene.
   void wipe() { restore({}); }
   static constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 40;
-  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }  // A quota on the files, whatever room is kept.
+  // A quota on the files, whatever room is kept.
+  void set_capacity(std::uint64_t bytes) {
+    capacity_bytes_ = bytes;
+    was_limited_ |= bytes < kAmpleBytes;
+  }
+  bool was_limited() const { return was_limited_; }
   void fail_next_syncs(unsigned count, unsigned after_sound = 0) {
     syncs_to_fail_ = count;
     sound_syncs_first_ = after_sound;
@@ -90,6 +95,7 @@ class Drive {
   std::uint64_t used_bytes_ = 0;
   std::uint64_t bytes_asked_for_ = 0;
   std::uint64_t capacity_bytes_ = kAmpleBytes;
+  bool was_limited_ = false;
   std::uint64_t size_bytes_ = kAmpleBytes;
   std::weak_ptr<std::function<std::uint64_t()>> kept_bytes_;  // By the last process that kept any.
   unsigned syncs_to_fail_ = 0;

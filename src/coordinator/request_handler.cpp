@@ -209,8 +209,11 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   }
   if (plan.state == RunState::deleted) return refused_if("run " + plan.name + " has been deleted");
   if (request_.verb == Verb::stop) {
-    if (plan.orders >= stop_order_ || carried_out_) return await_disks(plan, map);
-    stop(next.runs.at(plan.run), next, loop_.unix_time());
+    if (plan.orders >= stop_order_ || carried_out_) return is_stopping(plan) ? Outcome{} : await_disks(plan, map);
+    const OpenRun* open = state_.find(plan.run);
+    const bool has_samples_to_log =
+        is_logging(plan.state) && !plan.listed.empty() && open != nullptr && open->steering() != nullptr;
+    (has_samples_to_log ? begin_to_stop : stop)(next.runs.at(plan.run), next, loop_.unix_time());
     stop_order_ = std::min(stop_order_, next.last_order);
     return {};
   }
@@ -323,7 +326,10 @@ std::optional<Outcome> RequestHandler::vet_room(const Plan* plan, const ClusterM
   const RunSteering* steering =
       plan != nullptr && state_.find(plan->run) != nullptr ? state_.find(plan->run)->steering() : nullptr;
   if (plan != nullptr && plan->failed() && plan->has_started() && plan->options.retain != kForever) {
-    if (steering == nullptr) return Outcome{};
+    // The checkpoints have yet to be judged against a trim that is only proposed.
+    const bool is_being_trimmed =
+        !std::ranges::equal(plan->logs, next.runs.at(plan->run).logs, {}, &LogLayout::trimmed, &LogLayout::trimmed);
+    if (steering == nullptr || is_being_trimmed) return Outcome{};
     if (std::string reason = why_it_cannot_resume(*plan, steering->graph(), steering->progress(), steering->cuts());
         !reason.empty())
       return refused_if(std::move(reason));

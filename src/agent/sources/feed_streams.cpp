@@ -69,7 +69,6 @@ void FeedStreams::close(StreamId stream, Entry& entry) {
   if (entry.use != Use::open) return;
   entry.use = Use::closing;
   entry.closed_at = access_.loop.now();
-  entry.had_waited = streams_.look(stream).is_from_disk;
   streams_.close(stream, access_.directory.run, feed_);
 }
 
@@ -83,7 +82,8 @@ void FeedStreams::answer(const Pull& pull, AnswerPull done) {
   forget_oldest_runs(sound_);
   Pulled pulled{.list = list_};
   for (const auto& [stream, entry] : entries_) {
-    const StreamState state = streams_.look(stream);
+    StreamState state = streams_.look(stream);
+    if (entry.use == Use::ended) state.held.remove({entry.mark.wanted.end, kForever});  // Another run may delete these.
     pulled.streams.push_back({stream, entry.use == Use::ended ? Reception::closed : state.reception,
                               held_from(state.held, pull.from), state.settled,
                               static_cast<std::uint32_t>(state.silent_for / 1ms),
@@ -118,8 +118,8 @@ void FeedStreams::look() {
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, state.held.end());
     }
     const bool has_stopped = entry.use == Use::ended && !access_.directory.under_way() && layout().tail.is_final();
-    if (has_stopped && !entry.had_waited &&
-        entry.mark.wanted.end <= logged_end() + first_byte_of(last_moment_, layout().frame_bytes))
+    // The round in which a stream ends never becomes whole.
+    if (has_stopped && entry.mark.wanted.end < logged_end() + layout().frame_bytes)
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, logged_end());
     if (!access_.directory.unproven) pass(stream, entry, state);
     if (entry.use != Use::ended) best = std::max(best, state.reception);

@@ -21,8 +21,6 @@ class FeedStreams {
   void stop_listening();
   // Bookmarks the samples that this machine has of that job for another run, if this feed lacks them.
   void take_up(const StreamJob& job, Round end);
-  // A receiver goes on for a moment after its run is stopped. No more than so many rounds are taken for that moment.
-  void allow_last_moment(Round rounds) { last_moment_ = rounds; }
   void follow(FeedList list) { list_ = std::move(list); }
 
   // If nothing is wanted, `done` runs inside the call.
@@ -40,8 +38,7 @@ class FeedStreams {
     Bookmark mark;
     Use use = Use::open;
     Time closed_at{};
-    bool had_waited = false;  // When it was closed, some samples had gone to the disk. So they are no last moment.
-    bool has_begun = false;   // Its bookmark has passed a sample.
+    bool has_begun = false;  // Its bookmark has passed a sample.
   };
   // Of the true samples that the log has lately taken, how many the present stream lacked.
   struct Losses {
@@ -66,7 +63,6 @@ class FeedStreams {
   std::map<StreamId, Entry> entries_;
   std::optional<StreamId> present_;
   FeedList list_;
-  Round last_moment_ = 0;
   std::optional<Round> committed_;  // By the collector's word.
   ByteSet sound_;
   LogReader reader_;

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kUsualClosure = 1s;  // A failover is over by then.
-constexpr Duration kLastMoment = 4s;    // From a stop until the receivers have been closed, with time to spare.
 
 bool takes_input(const Plan& plan, LogId feed) {
   return is_logging(plan.state) && !plan.unproven && plan.logs[feed].tail.state == TailState::open;
@@ -118,10 +117,6 @@ void Receivers::look() {
 }
 
 void Receivers::steer_stream(LogId id, Feed& feed) {
-  if (graph_) {
-    const double rate = graph_->rate > 0 ? graph_->rate : plan_.expected_rate(*graph_);
-    feed.own.allow_last_moment(static_cast<Round>(rate * to_seconds(kLastMoment)));
-  }
   if (!plan_.under_way() || !plan_.has_receiver(id) || plan_.listing(id, access_.self) != Listing::listening)
     return feed.own.stop_listening();
   if (!sampling_) return;

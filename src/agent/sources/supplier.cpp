@@ -6,6 +6,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kOverdue = 400ms;
 constexpr Duration kConnectionPatience = 2s;
+constexpr Duration kLongestProof = 3s;      // Of a stream's rate and sender.
 constexpr std::uint32_t kMostSkewMs = 100;  // Between the arrivals of one packet at two machines.
 }  // namespace
 
@@ -71,7 +72,7 @@ Reception Supplier::reception() const {
   if (is_excused()) return Reception::closed;
   Reception best = answered_after_ ? Reception::closed : Reception::absent;
   for (const auto& [id, stream] : streams_) {
-    if (stream.unchanged_for < hold_) best = std::max(best, stream.reception);
+    if (!is_given_up(stream)) best = std::max(best, stream.reception);
   }
   return best;
 }
@@ -142,6 +143,8 @@ void Supplier::update(Stream& stream, const StreamNews& news, Round heard_end) c
   const bool is_silent = news.reception == Reception::silent;
   const bool has_listened = is_silent && news.silent_ms != stream.silent_ms;
   if (has_listened || news.settled != stream.settled || news.reception == Reception::closed) stream.unchanged_for = 0s;
+  stream.held_back_for =
+      std::min(stream.unchanged_for, news.reception == Reception::hearing ? kLongestProof : stream.held_back_for);
   // Packets that are marked invalid leave nothing to hold.
   const bool has_got_there = news.reception == Reception::hearing || (is_volunteer() && news.settled > known_from_);
   stream.reached = std::max({stream.reached, news.held.end(), has_got_there ? news.settled : 0});
@@ -162,7 +165,7 @@ void Supplier::update(Stream& stream, const StreamNews& news, Round heard_end) c
 
 bool Supplier::is_awaited() const {
   const auto stands_still = [&](const auto& known) {
-    return known.second.unchanged_for > kOverdue && known.second.unchanged_for < hold_;
+    return known.second.unchanged_for > kOverdue && !is_given_up(known.second);
   };
   return !is_excused() &&
          (!answered_after_ || unanswered_for_ > kOverdue || std::ranges::any_of(streams_, stands_still));
@@ -171,8 +174,7 @@ bool Supplier::is_awaited() const {
 Round Supplier::denied_end() const {
   if (is_excused()) return kForever;
   Round end = streams_.empty() ? answered_after_.value_or(0) : kForever;
-  for (const auto& [id, stream] : streams_)
-    end = std::min(end, stream.unchanged_for < hold_ ? stream.denied : kForever);
+  for (const auto& [id, stream] : streams_) end = std::min(end, is_given_up(stream) ? kForever : stream.denied);
   return end;
 }
 
@@ -187,7 +189,7 @@ Duration Supplier::silent_for() const {
   if (is_awaited()) return 0s;
   Duration least = kNever;
   for (const auto& [id, stream] : streams_) {
-    if (stream.reception == Reception::closed || stream.unchanged_for >= hold_) continue;
+    if (stream.reception == Reception::closed || is_given_up(stream)) continue;
     least = std::min<Duration>(least, stream.reception == Reception::silent ? stream.silent_ms * 1ms : 0ms);
   }
   return least;

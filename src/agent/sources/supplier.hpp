@@ -19,8 +19,9 @@ class Supplier {
     Round denied = 0;
     ByteSet useless;  // It could not read these, or they contradict another stream's.
     Duration unchanged_for{};
-    Round chased = 0;       // The furthest sample that was known when it had last got to the one before,
-    Duration chased_for{};  // and for how long it has since been hearing earlier ones.
+    Duration held_back_for{};  // The part of that in which it heard, as a receiver does that has just begun.
+    Round chased = 0;          // The furthest sample that was known when it had last got to the one before,
+    Duration chased_for{};     // and for how long it has since been hearing earlier ones.
     // While it is silent: the furthest sample that was known when it had been so for that long.
     std::optional<std::pair<Round, std::uint32_t>> silent_after;
 
@@ -74,6 +75,7 @@ class Supplier {
     Round sound_end = 0;
   };
 
+  bool is_given_up(const Stream& stream) const { return stream.unchanged_for >= hold_ + stream.held_back_for; }
   bool connect();
   void listen();
   void hang_up();

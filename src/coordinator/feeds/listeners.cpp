@@ -5,8 +5,9 @@
 namespace tidelock {
 namespace {
 
-constexpr Duration kProof = 300ms;  // Of hearing. A report is no older than this.
-constexpr Duration kTurn = 10s;     // Of each machine that is tried while none hears, or only for a better place.
+constexpr Duration kProof = 300ms;     // Of hearing. A report is no older than this.
+constexpr Duration kTurn = 10s;        // Of each machine that is tried while none hears, or only for a better place.
+constexpr Duration kLongestStop = 5s;  // For the last samples to be logged.
 
 Duration unchanged(const ReceiverReport& report) { return report.unchanged_ms * 1ms; }
 
@@ -74,15 +75,19 @@ class Listeners::Step {
     const bool is_open = tail.state == TailState::open;
     if (memory_.mark && (!is_open || memory_.mark->epoch != tail.epoch)) memory_.mark.reset();
     Round end = 0;
+    bool has_samples = false;
     for (const auto& [id, listing] : list_) {
       if (is_up(id) && reports_.latest(id) == nullptr) return;
       if (has_unlogged_rounds(on(id), committed)) end = std::max(end, on(id).unlogged.end - 1);
-      if (on(id).reception == Reception::hearing) end = std::max(end, committed + 1);  // It may hold some back.
+      if (on(id).reception != Reception::hearing) continue;
+      end = std::max(end, committed + 1);  // It may hold some back.
+      has_samples |= on(id).unlogged_bytes > 0;
     }
-    if (!memory_.mark && (is_open || end == 0)) memory_.mark = {now_, end, tail.epoch};
+    if (!memory_.mark && (is_open || end == 0)) memory_.mark = {now_, end, tail.epoch, has_samples};
     if (!memory_.mark || (committed < memory_.mark->end && end != 0)) return;
     memory_.caught_up_at = end == 0 ? now_ : memory_.mark->at;
     memory_.has_caught_up = true;
+    if (memory_.mark->is_of_samples) memory_.reached_samples_at = memory_.mark->at;
     memory_.mark.reset();
   }
 
@@ -95,7 +100,7 @@ class Listeners::Step {
       const auto [id, listing] = entry;
       if (!is_up(id)) {
         const Time down_at = memory_.down_at.try_emplace(id, now_).first->second;
-        const bool is_covered = is_heard && memory_.caught_up_at > down_at + 2 * kProof;
+        const bool is_covered = is_heard && memory_.reached_samples_at > down_at + 2 * kProof;
         return is_whole || is_covered || reports_.cluster().standing(id) == Standing::forgotten;
       }
       return listing == Listing::closing && reports_.current(id) != nullptr && !reports_.current(id)->loading &&
@@ -295,6 +300,7 @@ class Listeners::Step {
 
 void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress, Time now) {
   now_ = now;
+  stopping_since_ = is_stopping(plan) ? std::min(stopping_since_, now) : kNever;
   if (plan.options.sources.empty() && plan.listed.empty()) return;
   Step::Load load{std::vector<std::size_t>(plan.machines.size())};
   for (const auto& [feed, machines] : plan.listed) {
@@ -315,7 +321,7 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
     step.follow_hearing();
     step.follow_log(progress.committed(feed));
     step.unlist(is_whole, covering(feed));
-    if (plan.has_receiver(feed) && is_logging(plan.state) && !is_whole) {
+    if (plan.has_receiver(feed) && is_logging(plan.state) && !is_stopping(plan) && !is_whole) {
       step.keep_listening();
     } else {
       step.close_all();
@@ -338,7 +344,7 @@ std::vector<MachineId> Listeners::covering(LogId feed) const {
 
 Guard Listeners::guard_of(const Plan& plan, const RunReports& reports, LogId feed) const {
   if (!plan.listed.contains(feed) || !plan.has_receiver(feed) || !plan.options.sources.at(feed).standby ||
-      !is_logging(plan.state))
+      !is_logging(plan.state) || is_stopping(plan))
     return Guard::enough;
   std::vector<MachineId> silent;
   const bool is_heard = feeds_.contains(feed) && !feeds_.at(feed).hears_since.empty();
@@ -353,6 +359,23 @@ Guard Listeners::guard_of(const Plan& plan, const RunReports& reports, LogId fee
 
 Duration Listeners::waited(LogId feed) const {
   return feeds_.contains(feed) ? now_ - feeds_.at(feed).caught_up_at : 0s;
+}
+
+// A feed that is closed, or that awaits a machine, could log nothing in the meantime but flags.
+bool Listeners::have_finished(const Plan& plan, const RunReports& reports) const {
+  if (stopping_since_ <= now_ - kLongestStop || plan.unproven) return true;
+  return std::ranges::all_of(plan.listed, [&](const auto& entry) {
+    const LogLayout& log = plan.logs[entry.first];
+    const auto is_down = [&](const auto& listed) { return !plan.machines[listed.first].up; };
+    const auto is_spent = [&](const auto& listed) {
+      const ReceiverReport* report = reports.receiver(listed.first, entry.first);
+      return reports.current(listed.first) != nullptr &&
+             (report == nullptr ||
+              (report->reception == Reception::closed && report->unlogged_bytes < log.frame_bytes));
+    };
+    return log.tail.state != TailState::open || std::ranges::any_of(entry.second, is_down) ||
+           std::ranges::all_of(entry.second, is_spent);
+  });
 }
 
 bool has_unlogged_rounds(const ReceiverReport& report, Round committed) {

@@ -33,6 +33,8 @@ class Listeners {
   Guard guard_of(const Plan& plan, const RunReports& reports, LogId feed) const;
   // For how long some sample has waited to be logged, as far as this coordinator has seen.
   Duration waited(LogId feed) const;
+  // Of a run that has been told to stop: its logs have all that was heard, or the rest is to stay on the machines.
+  bool have_finished(const Plan& plan, const RunReports& reports) const;
 
  private:
   class Step;
@@ -42,10 +44,12 @@ class Listeners {
     Time at;
     Round end = 0;
     Epoch epoch = 0;
+    bool is_of_samples = false;  // A receiver that hears had some. One that has just begun holds all of them back.
   };
   struct Memory {
     Time caught_up_at;                   // Of the last mark that was reached, or when this began to watch.
     bool has_caught_up = false;          // Some mark has been reached.
+    Time reached_samples_at = -kNever;   // Of the last that was of samples.
     std::optional<Mark> mark;            // The next.
     std::map<MachineId, Time> tried_at;  // When each was last made to listen.
     // Since when each listener has heard, but for short silences that all had.
@@ -57,7 +61,11 @@ class Listeners {
 
   std::map<LogId, Memory> feeds_;
   Time now_{};
+  Time stopping_since_ = kNever;
 };
+
+// It has been told to stop, and goes on until its receivers have been closed and their last samples logged.
+inline bool is_stopping(const Plan& plan) { return is_logging(plan.state) && plan.is_told_to_stop(); }
 
 // Whether it has more than the part of a round in which its stream ended.
 bool has_unlogged_rounds(const ReceiverReport& report, Round committed);

@@ -110,6 +110,10 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
 // One that has ended is given the order too, since a disk that is away may know of a resumption.
 void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time) {
   plan.state = once_stopped(plan.state);
+  begin_to_stop(plan, cluster, unix_time);
+}
+
+void begin_to_stop(Plan& plan, ClusterRecord& cluster, Duration unix_time) {
   plan.stopped_at = plan.orders = cluster.next_order(plan, unix_time);
 }
 

@@ -98,6 +98,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   cuts_.update(plan, reports, progress_, stretches_.shelves(), ties.cuts,
                ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
   listeners_.steer(plan, *graph_, reports, progress_, loop_.now());
+  if (is_stopping(plan) && listeners_.have_finished(plan, reports)) plan.enter(once_stopped(plan.state));
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 

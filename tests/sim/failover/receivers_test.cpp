@@ -15,6 +15,7 @@ struct Receiving : SmallRun {
   static constexpr Round kBytesPerS = kRate * kFrameBytes;
   static constexpr std::size_t kPacketBytes = 24;
 
+  std::size_t frame_bytes = kFrameBytes;  // With any other, the log cannot be judged.
   std::optional<Sky> sky;
   Graph graph;
   RunOptions options;
@@ -30,7 +31,7 @@ struct Receiving : SmallRun {
       world.run_for(100ms);
     }
     sky.emplace(cluster);
-    std::string text = fmt::format("name = 'array'\nrate = {}\ndefaults = {{ frame = {} }}\n", kRate, kFrameBytes);
+    std::string text = fmt::format("name = 'array'\nrate = {}\ndefaults = {{ frame = {} }}\n", kRate, frame_bytes);
     text += "[[node]]\nname = 'sum'\nstage = 'mix'\nparams.seed = 2\n[[output]]\nname = 'out'\nfrom = 'sum'\n";
     for (LogId feed = 0; feed < feeds; ++feed) {
       text += fmt::format("[[node]]\nname = 'in{}'\nstage = 'input'\nmachine = 'm{}'\n", feed, racks.size() - 1 - feed);
@@ -49,8 +50,12 @@ struct Receiving : SmallRun {
     const auto reaches = [this](const SimMachine& to, ByteSpan packet) {
       return !lost_at[to.computer().name()].overlaps(packet);
     };
-    for (const LogSpec& feed : graph.feeds)
-      sky->add(feed.name, {.bytes_per_s = kBytesPerS, .packet_bytes = kPacketBytes, .reaches = reaches});
+    const std::size_t scale = frame_bytes / kFrameBytes;
+    for (const LogSpec& feed : graph.feeds) {
+      sky->add(feed.name, {.bytes_per_s = static_cast<double>(kBytesPerS * scale),
+                           .packet_bytes = kPacketBytes * scale,
+                           .reaches = reaches});
+    }
     set_up();
     world.run_for(15s);
   }
@@ -242,6 +247,88 @@ TEST_F(Receiving, AnOrdinaryStopLeavesNothingBehind) {
   ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
   world.run_for(5s);
   for (SimMachine& each : cluster.machines()) EXPECT_THAT(each.streams().list(), IsEmpty());
+}
+
+// Bug: 2680
+TEST_F(Receiving, AnOrdinaryStopLogsEveryWholeRoundThatWasHeard) {
+  begin("abcd");
+  for (SimMachine& each : cluster.machines()) each.computer().sickness.disk_step = 20ms;
+  world.run_for(1s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  EXPECT_EQ(cluster.plan().state, RunState::stopped);
+  world.run_for(5s);
+  EXPECT_EQ(status().logs[kFeed].committed, sky->heard("in0").end() / kFrameBytes);
+  EXPECT_THAT(flagged().runs(), IsEmpty());
+}
+
+TEST_F(Receiving, AStopKeepsEvenAMomentThatCannotBeLogged) {
+  begin("abcde");
+  SimMachine& holder = head();
+  for (SimMachine& each : cluster.machines()) lose(each, soon(100ms, 200ms));
+  const ByteSpan last = soon(200ms, 900ms);
+  twin().computer().kill_all();  // The log waits at the gap, since that machine may have it.
+  world.run_for(1s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  world.run_for(30s);
+  ASSERT_LT(status().logs[kFeed].committed * kFrameBytes, last.first);
+  EXPECT_TRUE(held_on(holder).covers(last));
+}
+
+// Both of a feed's machines send only part of what it takes, for far longer than a machine is awaited.
+// Bug: 2500
+TEST_F(Receiving, TwoSlowMachinesLoseNoSample) {
+  frame_bytes = 8 * kKiB;  // So that reports still get through.
+  prepare("aabbccddee", 3);
+  observe();
+  const std::array pair{&head(), &twin()};
+  for (SimMachine* each : pair) each->computer().sickness.card_bytes_per_second = frame_bytes * kRate * 7 / 10;
+  world.run_for(40s);
+  const Round sent = sky->sent("in0") / frame_bytes;
+  for (SimMachine* each : pair) each->computer().sickness.card_bytes_per_second = 0;
+  world.run_for(15s);
+  EXPECT_GT(status().logs[kFeed].committed, sent);
+  for (LogId feed = 0; feed < graph.feeds.size(); ++feed) EXPECT_EQ(status().logs[feed].flagged, 0) << feed;
+}
+
+// Bug: 2683
+TEST_F(Receiving, TheTimeForWhichAReceiverHeldItsSamplesBackDoesNotShortenTheWaitForIt) {
+  begin("abcd");
+  SimMachine& hearer = twin();
+  SimStreams& streams = hearer.streams();
+  streams.proof_time = 2s;
+  streams.kill_receivers(0s);
+  world.run_for(500ms);
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &hearer) lose(each, soon(0s, 100ms));
+  }
+  world.run_for(1400ms);
+  world.fabric().isolate(hearer.computer());
+  world.run_for(8500ms);
+  world.fabric().heal_all();
+  world.run_for(5s);
+  expect_whole();
+}
+
+// Bug: 2681
+TEST_F(Receiving, AMachineThatIsDownIsAwaitedWhileItsSuccessorsHoldAllTheirSamplesBack) {
+  begin("abcde");
+  SimMachine& holder = twin();
+  std::vector<SimMachine*> others;
+  for (SimMachine& each : cluster.machines()) {
+    each.streams().proof_time = 6s;
+    if (&each != &holder && &each != &head()) others.push_back(&each);
+  }
+  const MachineId holder_id = cluster.plan().find_machine(holder.computer().name());
+  SimMachine& leader = head();
+  lose(leader, soon(0s, 60s));
+  for (SimMachine* each : {&holder, &leader, others[2]}) each->computer().kill_all();
+  ASSERT_TRUE(world.run_until([&] { return !cluster.plan().machines[holder_id].up; }, world.now() + 30s));
+  world.run_for(2s);
+  for (SimMachine* each : {&leader, others[2]}) each->start();
+  world.run_for(8s);
+  holder.start();
+  world.run_for(5s);
+  expect_whole();
 }
 
 TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {

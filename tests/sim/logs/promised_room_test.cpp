@@ -126,6 +126,31 @@ TEST_F(PromisedRoom, AFailedRunKeepsAllWhileThereIsRoomAndThenObeysItsRetention)
   EXPECT_THAT(refusal_of("sky", retaining(4)), HasSubstr("its disks filled after it had failed"));
 }
 
+// The parameter is the time in ms from when the disks fill until the order is given.
+struct ResumedAsItsDisksFill : PromisedRoom, testing::WithParamInterface<int> {};
+
+// Bug: 2682
+TEST_P(ResumedAsItsDisksFill, AFailedRunGoesOnOrIsRefused) {
+  add("abc", 64);
+  break_the_stage();
+  const RunId sky = record("sky", retaining(4));
+  world.run_for(10s);
+  cluster.workload().on_turn = nullptr;
+  const auto set_capacity = [&](std::uint64_t bytes) {
+    for (SimMachine& each : cluster.machines()) each.computer().drive().set_capacity(bytes);
+  };
+  set_capacity(0);
+  world.after(1s, [&] { set_capacity(Drive::kAmpleBytes); });
+  world.run_for(GetParam() * 1ms);
+  if (const std::string refusal = refusal_of("sky", retaining(4)); !refusal.empty()) {
+    EXPECT_THAT(refusal, HasSubstr("its disks filled"));
+  }
+  world.run_for(10s);
+  const Status status = status_of(sky);
+  EXPECT_TRUE(has_failed(status.state) || status.logs[kOutput].committed > 1000) << to_text(status);
+}
+INSTANTIATE_TEST_SUITE_P(Offsets, ResumedAsItsDisksFill, testing::Range(0, 60, 8));
+
 struct RetainedOutput : SmallRun, testing::WithParamInterface<Round> {};
 
 // Bug: 1644, 1909
