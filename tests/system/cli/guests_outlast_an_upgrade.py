@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Guests and replays that 5a247431 began after round 0 resume and audit as identical, and its pins keep their rounds.
 
-tests/support/kept/guests.tar.xz is what `leave_behind` made with that program. The argument `pack` makes it afresh."""
+tests/support/kept/guests.tar.xz is what `leave_behind` made with that program, and guests-5.tar.xz with 0327ea23.
+The argument `pack` makes one afresh."""
 # Bug: 1230
+# Cases: KEPT=guests-5
 import os
 import subprocess
 import sys
@@ -14,6 +16,7 @@ from support.lab.guests import RECORDING, GuestLab, two_paths
 
 SKY = ["--name", "sky", "--retain", 4000, "--checkpoint-every", 100]
 SPAN = ["--from", 1000, "--to", 1500]
+KEPT = os.environ.get("KEPT", "guests") + ".tar.xz"
 INNER = ["--from", 1100, "--to", 1500]
 
 
@@ -31,12 +34,12 @@ def leave_behind(c: GuestLab) -> None:
     c.feed_to(15000, "core")
     time.sleep(15)  # Until those that have ended are closed.
     power_off(c)
-    subprocess.run(["tar", "-cSJf", "guests.tar.xz", "--exclude=sockets", "--exclude=0.tmp", "-C", c.root, "night"],
+    subprocess.run(["tar", "-cSJf", KEPT, "--exclude=sockets", "--exclude=0.tmp", "-C", c.root, "night"],
                    check=True)
 
 
 def go_on(c: GuestLab) -> None:
-    subprocess.run(["tar", "-xf", "tests/support/kept/guests.tar.xz", "--no-same-owner", "-C", c.root], check=True)
+    subprocess.run(["tar", "-xf", f"tests/support/kept/{KEPT}", "--no-same-owner", "-C", c.root], check=True)
     c.run(*SKY)
     c.fed = 15000
     c.trim_past(21000, "core")

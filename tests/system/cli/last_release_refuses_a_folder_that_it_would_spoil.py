@@ -8,7 +8,7 @@ this one again. Right: it refuses the folder, and the guest audits as identical.
 deterministic", and drops those fields, so that this release too says `different`, for good.
 
 Without that program, the folder's label must have another format than those that it wrote, in
-tests/support/kept/guests.tar.xz. With --control this release is started in its place."""
+tests/support/kept, and a later one than 0327ea23's. With --control this release is started in its place."""
 # Bug: 1945
 import os
 import sys
@@ -38,11 +38,13 @@ with GuestLab() as c:
     c.feed_to(2100, "late")
     switch_off(c)
     if not OTHER:
-        with tarfile.open("tests/support/kept/guests.tar.xz") as kept:
-            theirs = format_of(kept.extractfile("night/m0/label").read())
+        theirs = []
+        for name in "guests", "guests-5":
+            with tarfile.open(f"tests/support/kept/{name}.tar.xz") as kept:
+                theirs.append(format_of(kept.extractfile("night/m0/label").read()))
         ours = format_of((c.dir / "m0/label").read_bytes())
-        print(f"the folder has format {ours}, and 5a247431 reads {theirs}")
-        sys.exit(int(ours == theirs))
+        print(f"the folder has format {ours}, and 5a247431 and 0327ea23 read {theirs}")
+        sys.exit(int(ours <= max(theirs)))
     other = c.start("other", [OTHER, "run", c.graph, "--name", "sky", *c.at])
     until(lambda: other.poll() is not None, 10)
     switch_off(c)
