@@ -77,11 +77,16 @@ Round logged_by_now(ClientSession& session, const Status& host, const Guest& gue
   return present.get();
 }
 
-std::optional<Guest> guest_named(ClientSession& session, const std::string& name) {
+// 0 if there is none.
+RunId run_named(ClientSession& session, const std::string& name) {
   const std::vector<RunSummary> runs = session.ask({Verb::list}).runs;
   const auto named = std::ranges::find(runs, name, &RunSummary::name);
-  if (named == runs.end()) return std::nullopt;
-  return session.ask({.run = named->run, .links_of = kNoLinks}).options.guest;
+  return named != runs.end() ? named->run : 0;
+}
+
+std::optional<Guest> guest_named(ClientSession& session, const std::string& name) {
+  const RunId run = run_named(session, name);
+  return run != 0 ? session.ask({.run = run, .links_of = kNoLinks}).options.guest : std::nullopt;
 }
 
 // A name may have been mistyped, and the run would then wait in silence.
@@ -166,6 +171,7 @@ void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std
   if (before && !after.empty() && (lists.empty() ? !inherit(cluster, after, graph, options).empty() : after == "none"))
     throw BadInput(fmt::format("run {} began with other orders than --after {} gives; delete it first", name, after));
   set_inherited_lists(graph, lists);
+  if (!after.empty() && after != "none") guest.after = run_named(session, after);
   options.clock.rate = status.options.clock.rate;
   std::erase_if(options.sources, [&](const auto& source) { return guest.follows(graph.log(source.first).name); });
   name_unfed_inputs(graph, options);

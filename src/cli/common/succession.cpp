@@ -122,9 +122,10 @@ std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::st
 }
 
 std::string successor_of(ClientSession& session, const Plan& plan, Duration timeout) {
-  if (!plan.options.guest || plan.options.rounds == kForever) return {};
-  const RunOptions own = plan.options;  // The plan may change while the cluster is asked.
+  if (!plan.options.guest) return {};
+  const auto [id, own] = std::pair(plan.run, plan.options);  // The plan may change while the cluster is asked.
   for (const Status& run : statuses_of(session, true, timeout)) {
+    if (run.options.guest && run.options.guest->after == id) return run.name;
     const auto is_own_feed = [&](const LogStatus& log) { return log.is_feed && !run.options.guest->follows(log.name); };
     if (follows(run.options, own) && run.options.rounds > own.rounds && std::ranges::any_of(run.logs, is_own_feed))
       return run.name;

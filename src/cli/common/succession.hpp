@@ -18,8 +18,8 @@ std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const
 std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::string& after, const Graph& graph,
                                    const RunOptions& options);
 
-// The name of a run under way that follows and outlasts this one, or nothing. Throws Failure if the cluster does not
-// answer.
+// The name of a run under way that was submitted after this one with --after, or that follows and outlasts it; or
+// nothing. Throws Failure if the cluster does not answer.
 std::string successor_of(ClientSession& session, const Plan& plan, Duration timeout);
 
 }  // namespace tidelock::cli

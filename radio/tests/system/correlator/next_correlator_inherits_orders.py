@@ -1,8 +1,10 @@
 #!/usr/bin/python3
 """docs/guests.md, "One correlator after another". With --after, the next gives the sums that the first would have
 given, whether an order is in a record, only in the control feed, or given after the next one's stages begin. Without,
-it is refused. It resumes, and its archive audits as identical."""
+it is refused. It resumes, and its archive audits as identical. In the case `endless` the first has no end."""
 # Bug: 2512
+# Bug: 2720
+# Cases: endless
 import sys
 
 from support.lab import START, Lab, design, integrations, need, ok, status, tl, until
@@ -37,7 +39,8 @@ with Lab() as c:
     c.graph.write_bytes(ok(tl("correlator", "--start", START,
                               "--frequency", 1.4e9, *ARRAY, "--record")))
     c.run("--name", "sky", "--rate", "max")
-    ok(c("submit", graph, "--name", "early", "--feeds-of", "sky", "--to", END - 100, "--checkpoint-every", 500))
+    end = [] if "endless" in sys.argv else ["--to", END - 100]
+    ok(c("submit", graph, "--name", "early", "--feeds-of", "sky", *end, "--checkpoint-every", 500))
     ok(order("correct ant2 gain=0\ncorrect ant0 channels=2-3 gain=0.5 phase=10\n"), "operate")
     feed(0, 1500)
     need(until(lambda: status(c, "early")["outputs"][0]["saved"] >= 1400), "it did not go on")
