@@ -17,3 +17,6 @@
 **The rest.** Input is now trimmed only up to the kept checkpoint before the oldest retained output ([why, and where not](../recovery/room-is-promised.md#input-is-kept-for-the-oldest-output)). The test is `RetainedOutput`, in `tests/sim/logs/promised_room_test.cpp`.
 
 **One failure of the test, in seven, was never traced,** and its output was not kept. It has since passed 58 times in 58, and 40 in 40 with slow boots, frozen agents and the pinned bytes compared.
+
+**What is left is a limit.** Where the stride is longer than the retention, input back to a record would take a multiple of the room that `--retain` allows. Such a run keeps a checkpoint for each third of its retention instead.
+Output from the oldest of those on is made again, and the rest is named as lost; `RetainedOutput` checks both. Trimming only to those checkpoints was weighed: it fails in the same way once they take longer to save than the retention lasts.

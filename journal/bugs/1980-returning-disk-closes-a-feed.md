@@ -7,7 +7,8 @@
 **Cause.** The fix of [1200](1200-forced-seal-replaced-acknowledged-rounds.md) seals the epoch again. One disk cannot show where it ends, and the plan that it brought knew nothing of the order.
 
 **Fix.** The tail notes that its loss was accepted, and the order stands for that epoch. If the end cannot be shown within a second, it is guessed again, with all that can be read.
-That guess is no more final than the first, so the next disk is heard too. After a `recover` it is still left to the operator, since a guess then bars the run.
+That guess is no more final than the first, so the next disk is heard too.
+After a `recover` it was at first left to the operator, since a guess then bars the run. That gained nothing: the order had barred it already, the operator could only repeat it, and the bar is lifted either way once every disk is heard (`NeedNotBeOrderedAgainAfterARecovery`).
 
 **Cost.** A field at the end of a tail's record. The run pauses for a second or two. If it is fed before a second disk brings yet more, those rounds become a fork.
 

@@ -234,9 +234,8 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
       (layout.is_irreplaceable() && !plan_.can_vouch(tail.ensemble) && !evidence_is_in_))
     return;
 
-  // A disk that only undoes an earlier guess must not bar the run, as `recover` would, nor hold it up.
-  const bool needs_proof = plan_.forked_from != 0 || plan_.served.sequence < reports_.cluster().history.recovered_at;
-  if (tail.loss_is_accepted && !needs_proof && remedy == Remedy::spare) remedy = Remedy::accept_loss;
+  // A disk that only undoes an earlier guess must not hold the feed up.
+  if (tail.loss_is_accepted && remedy == Remedy::spare) remedy = Remedy::accept_loss;
 
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
@@ -276,6 +275,8 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   const bool has_heard_enough = tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2;
   if (layout.is_feed && tail.successor && has_heard_enough)
     layout.epoch_ends[tail.successor->epoch] = {last->end, true, false, true};
+  // Only after `recover` does a guess bar the run, until every disk has been heard.
+  const bool needs_proof = plan_.forked_from != 0 || plan_.served.sequence < reports_.cluster().history.recovered_at;
   layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered && needs_proof;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   if (!layout.is_feed) take_back(log);

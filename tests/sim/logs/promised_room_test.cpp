@@ -151,7 +151,19 @@ TEST_P(ResumedAsItsDisksFill, AFailedRunGoesOnOrIsRefused) {
 }
 INSTANTIATE_TEST_SUITE_P(Offsets, ResumedAsItsDisksFill, testing::Range(0, 60, 8));
 
-struct RetainedOutput : SmallRun, testing::WithParamInterface<Round> {};
+struct RetainedOutput : SmallRun, testing::WithParamInterface<Round> {
+  void erase_output() {
+    const RunId run = cluster.plan().run;
+    cut_all_power();
+    for (SimMachine& each : cluster.machines()) {
+      Drive::Image image = each.computer().drive().snapshot();
+      ASSERT_EQ(image.erase(LogFileName{kOutput, 0, 0}.path(run)), 1U);
+      each.computer().drive().restore(image);
+    }
+    start_all();
+    world.run_for(20s);
+  }
+};
 
 // Bug: 1644, 1909
 TEST_P(RetainedOutput, OfAStoppedRunIsMadeAgainToItsFirstRound) {
@@ -162,19 +174,26 @@ TEST_P(RetainedOutput, OfAStoppedRunIsMadeAgainToItsFirstRound) {
   world.run_for(3s);
   ASSERT_GT(log(kFeed).trimmed, GetParam() - 2000);
   const std::string saved = read(kOutput);
-  const RunId run = cluster.plan().run;
-  cut_all_power();
-  for (SimMachine& each : cluster.machines()) {
-    Drive::Image image = each.computer().drive().snapshot();
-    ASSERT_EQ(image.erase(LogFileName{kOutput, 0, 0}.path(run)), 1U);
-    each.computer().drive().restore(image);
-  }
-  start_all();
-  world.run_for(20s);
+  erase_output();
   EXPECT_TRUE(read(kOutput) == saved) << to_text(status());
 }
 
 INSTANTIATE_TEST_SUITE_P(Trimming, RetainedOutput, testing::Values(3000, 3100, 3300));
+
+// Bug: 1909
+TEST_F(RetainedOutput, WithAStrideBeyondTheRetentionIsMadeAgainFromItsOldestCheckpointAndTheRestIsNamed) {
+  start(3, {.retain = 3000, .stride = 100'000});
+  trickle({0, 12'000});
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.ask({Verb::stop, cluster.plan().run}, 5s));
+  world.run_for(3s);
+  const Round first = cluster.plan().retained.at(0).at(0) + kDelay;
+  ASSERT_LT(first, 11'000U);
+  const std::string saved = read(kOutput, {first, kForever});
+  erase_output();
+  EXPECT_TRUE(read(kOutput, {first, kForever}) == saved) << to_text(status());
+  EXPECT_THAT(status().problems, testing::Contains(testing::HasSubstr("lost")));
+}
 
 }  // namespace
 }  // namespace tidelock::sim

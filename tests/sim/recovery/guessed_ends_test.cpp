@@ -114,6 +114,27 @@ TEST_F(AForcedSeal, NeedNotBeOrderedAgainIfOnlyOneDiskReturns) {
 }
 
 // Bug: 1980
+TEST_F(AForcedSeal, NeedNotBeOrderedAgainAfterARecovery) {
+  move_to_late_machines();
+  ASSERT_TRUE(feed({kCommon, 600}, first.substr(common.size())));
+  restart_with(world.etcd().snapshot(), early);
+  restart_with({}, early);
+  recover(3);
+  accept_loss();
+  ASSERT_TRUE(log(kFeed).end_is_guessed) << to_text(status());
+  ASSERT_EQ(log(kFeed).tail.first, kCommon);
+  cluster.machine("m1").start();
+  world.run_for(30s);
+  EXPECT_TRUE(log(kFeed).tail.is_final()) << to_text(status());
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_THAT(input_of("pair"), StartsWith(first));
+  leave_on(all());
+  world.run_for(20s);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_to_go_on(first);
+}
+
+// Bug: 1980
 struct APowerCutAsADiskReturns : AForcedSeal, testing::WithParamInterface<std::tuple<int, bool>> {};
 
 TEST_P(APowerCutAsADiskReturns, LeavesNoForkIfNothingWasFed) {
