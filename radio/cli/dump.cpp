@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 struct Options {
   ClusterOptions cluster;
+  ArchiveOptions archive;
   std::string folder;
   SpanOptions span;
   std::vector<std::string> antennas;
@@ -89,36 +90,41 @@ void check_it_has(const Status& run, const std::vector<Antenna>& antennas, Round
   }
 }
 
+// Gives an antenna's frames in order, for as long as they are taken.
+using Take = std::function<bool(ByteView frame)>;
+using Read = std::function<void(const Antenna&, const Take&)>;
+
 // False if it must begin again.
-bool write_file(const ClusterLocation& cluster, Antenna& antenna, Rounds span, const fs::path& path) {
+bool write_file(const Read& read, Antenna& antenna, Rounds span, const fs::path& path) {
   const Fd file(or_fail(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), "make " + path.string()));
-  ClusterReader reader(cluster, antenna.name, true, span, true);
   write_fully(file.get(), std::as_bytes(std::span(antenna.dada_header)));
   std::vector<std::byte> bytes;
-  while (const std::optional<Frames> frames = reader.next()) {
-    for (bytes.clear(); span.first < frames->end(); ++span.first) {
-      const ByteView frame = frames->at(span.first);
-      if (!antenna.writer) bytes.insert(bytes.end(), frame.begin(), frame.end());
-      if (antenna.writer && !antenna.writer->write(span.first, frame, bytes)) return false;
+  bool fits = true;
+  read(antenna, [&](ByteView frame) {
+    if (!antenna.writer) bytes.insert(bytes.end(), frame.begin(), frame.end());
+    fits = !antenna.writer || antenna.writer->write(span.first, frame, bytes);
+    ++span.first;
+    if (bytes.size() >= kLogBatchBytes) {
+      write_fully(file.get(), bytes);
+      bytes.clear();
     }
-    write_fully(file.get(), bytes);
-  }
+    return fits;
+  });
+  if (!fits) return false;
+  write_fully(file.get(), bytes);
   if (!span.empty()) throw Failure(fmt::format("feed {} has ended at round {}", antenna.name, span.first));
   or_fail(fdatasync(file.get()), "sync " + path.string());
   return true;
 }
 
 // The files get their names only when all are whole.
-void write_files(const Options& options, std::vector<Antenna>& antennas, const std::map<RunId, std::string>& runs,
-                 Rounds span) {
+void write_files(const Options& options, std::vector<Antenna>& antennas, const Read& read, Rounds span) {
   constexpr std::size_t kMostAtOnce = 16;
   const auto path_of = [&](const Antenna& antenna, const char* ending) {
     return fs::path(options.folder) / (antenna.name + ending);
   };
   all_cores(std::min(antennas.size(), kMostAtOnce))(antennas.size(), [&](std::size_t i) {
-    ClusterLocation cluster = options.cluster;
-    cluster.run = {runs.at(antennas[i].run), antennas[i].run};
-    while (!write_file(cluster, antennas[i], span, path_of(antennas[i], ".part"))) continue;
+    while (!write_file(read, antennas[i], span, path_of(antennas[i], ".part"))) continue;
   });
   for (const Antenna& antenna : antennas)
     fs::rename(path_of(antenna, ".part"), path_of(antenna, antenna.writer ? ".vdif" : ".dada"));
@@ -135,15 +141,41 @@ std::string name_of_pin(const Options& options, Rounds span) {
   return fmt::format("{}-{:08x}", name, checksum(encode(std::tie(place, options.antennas)).view()));
 }
 
+void tell(const Options& options, const Graph& graph, const std::vector<Antenna>& antennas, Rounds span) {
+  const auto correlator = radio::Correlator::in(graph);
+  fmt::print(stderr, "rounds {} up to {} of {} inputs are in {}, at {} samples a second{}\n", span.first, span.end,
+             antennas.size(), options.folder, correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1),
+             antennas[0].writer ? "" : "; as DADA, since VDIF cannot have that rate");
+}
+
+Rounds span_between(std::pair<std::optional<Round>, std::optional<Round>> ends) {
+  const Rounds span{ends.first.value_or(0), ends.second.value_or(0)};
+  if (span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
+  return span;
+}
+
+int dump_archive(const Options& options) {
+  const OpenArchive open(options.archive);
+  const Rounds span = span_between(open.resolve(options.span));
+  std::vector<Antenna> antennas = choose_antennas(options, {}, open.loaded.graph, span);
+  for (const Antenna& antenna : antennas) open.log(antenna.name, true).choose(span.first, span.end);
+  const Fd lock = take_folder(options.folder);
+  const auto read = [&](const Antenna& antenna, const Take& take) {
+    archive::ArchivedLog log = open.log(antenna.name, true);
+    for (Round round = span.first; round < span.end && take(log.at(round)); ++round) continue;
+  };
+  write_files(options, antennas, read, span);
+  tell(options, open.loaded.graph, antennas, span);
+  return 0;
+}
+
 int dump(const Options& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
   session.run_status();  // It refuses a run that there is not.
   session.await_observation();
   const Graph graph = session.graph();
-  const auto [from, to] = options.span.resolve(session.view().plan(), graph);
-  const Rounds span{from.value_or(0), to.value_or(0)};
-  if (span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
+  const Rounds span = span_between(options.span.resolve(session.view().plan(), graph));
   std::vector<Antenna> antennas = choose_antennas(options, session.view().plan(), graph, span);
   const Fd lock = take_folder(options.folder);
 
@@ -157,11 +189,18 @@ int dump(const Options& options) {
   const RunId pinned = runs.size() == 1 ? runs.begin()->first : session.view().plan().run;  // A guest's pin holds both.
   const std::string pin = name_of_pin(options, span);
   session.ask({.verb = Verb::pin, .run = pinned, .name = pin, .span = span});
-  write_files(options, antennas, runs, span);
-  const auto correlator = radio::Correlator::in(graph);
-  fmt::print(stderr, "rounds {} up to {} of {} inputs are in {}, at {} samples a second{}\n", span.first, span.end,
-             antennas.size(), options.folder, correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1),
-             antennas[0].writer ? "" : "; as DADA, since VDIF cannot have that rate");
+  const auto read = [&](const Antenna& antenna, const Take& take) {
+    ClusterLocation location = options.cluster;
+    location.run = {runs.at(antenna.run), antenna.run};
+    ClusterReader reader(location, antenna.name, true, span, true);
+    while (const std::optional<Frames> frames = reader.next()) {
+      for (Round round = frames->first; round < frames->end(); ++round) {
+        if (!take(frames->at(round))) return;
+      }
+    }
+  };
+  write_files(options, antennas, read, span);
+  tell(options, graph, antennas, span);
   if (options.unpin) {
     session.ask({.verb = Verb::unpin, .run = pinned, .name = pin});
   } else {
@@ -174,15 +213,17 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("folder", options->folder, "For the files, one for each input")->required();
   options->cluster.add_to(app);
+  options->archive.add_instead_of_cluster(app);
   options->span.add_to(app);
   for (const char* option : {"--from", "--to"}) app.get_option(option)->required();
   app.add_option("--antennas", options->antennas, "Only these antennas or inputs")
       ->type_name("NAME[,NAME]")
       ->delimiter(',')
       ->allow_extra_args(false);
-  app.add_flag("--unpin", options->unpin, "Let the cluster trim the span once the files are written");
+  app.add_flag("--unpin", options->unpin, "Let the cluster trim the span once the files are written")
+      ->excludes("--archive");
   app.footer("It waits for rounds that are still to come. `tidelock feed --vdif` makes the same frames of a file.");
-  return [options] { return dump(*options); };
+  return [options] { return options->archive.folder.empty() ? dump(*options) : dump_archive(*options); };
 }
 
 const Command kCommand(Group::radio, "dump", "Pin a span of the antennas' voltages, and write it as VDIF", define);

@@ -9,6 +9,7 @@
 #include <list>
 #include <mutex>
 
+#include "cli/archive/archive_options.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "linux/cluster/cluster_reader.hpp"
@@ -25,6 +26,7 @@ struct SetOptions {
   std::string graph;
   std::string to;
   ClusterOptions cluster;
+  ArchiveOptions archive;
   std::string output;
   bool follow = false;
   std::optional<Round> from;
@@ -170,14 +172,37 @@ class SubBand {
   std::optional<ClusterReader> reader_;
 };
 
+std::vector<std::string> chosen_outputs(const SetOptions& options, const Graph& graph) {
+  if (options.output.empty()) return radio::Correlator::in(graph).outputs;
+  return {radio::Correlator::in(graph, options.output).output};
+}
+
+// An archive does not say whether its run went on, so its last scan may be a part of one.
+int export_archive(const SetOptions& options) {
+  const OpenArchive open(options.archive);
+  const Graph& graph = open.loaded.graph;
+  const archive::Manifest& manifest = open.archive.manifest();
+  radio::insist(!graph.outputs.empty(), "the archive is of a recording, and has no visibilities");
+  const std::vector<std::string> outputs = chosen_outputs(options, graph);
+  for (const std::string& output : outputs) {
+    SetOptions own = options;
+    if (outputs.size() > 1) own.to = path_for(output, options.to);
+    archive::ArchivedLog log = open.log(output, false);
+    const Rounds rounds = log.choose(options.from, std::nullopt);
+    radio::Exporter exporter(radio::Correlator::in(graph, output), graph,
+                             export_options(own, manifest.name, rounds.first > manifest.late.from));
+    for (Round round = rounds.first; round < rounds.end; ++round) exporter.add(log.at(round));
+    exporter.finish(false);
+  }
+  return 0;
+}
+
 int export_run(const SetOptions& options) {
   ClusterLocation cluster = options.cluster;
   const DescribedRun run = DescribedRun::at(cluster);
   radio::insist(!run.graph.outputs.empty(),
                 fmt::format("run {} is a recording, and has no visibilities; give --run a guest of it", run.plan.name));
-  const std::vector<std::string> outputs = options.output.empty()
-                                               ? radio::Correlator::in(run.graph).outputs
-                                               : std::vector{radio::Correlator::in(run.graph, options.output).output};
+  const std::vector<std::string> outputs = chosen_outputs(options, run.graph);
   descriptor_limit();  // Which raises it: each sub-band's set has some 50 files open.
   std::list<SubBand> bands;
   for (const std::string& output : outputs) {
@@ -199,13 +224,17 @@ Action define_ms(CLI::App& app) {
   options->cluster.add_to(app);
   auto* graph =
       app.add_option("graph", options->graph, "In place of a cluster: the graph file of the output on standard input");
+  options->archive.add_instead_of_cluster(app);
+  graph->excludes("--archive");
   app.add_option("--to", options->to,
                  "The Measurement Set to make; with {scan} and perhaps {field} in it, one for each scan")
       ->required();
   app.add_option("--output", options->output,
                  "Only this one of several sub-bands; by default, each gets sets with its name")
       ->excludes(graph);
-  app.add_flag("--follow", options->follow, "Wait for more, until the end of the run")->excludes(graph);
+  app.add_flag("--follow", options->follow, "Wait for more, until the end of the run")
+      ->excludes(graph)
+      ->excludes("--archive");
   app.add_option("--from", options->from, "The output's first round. Standard input must begin with it")
       ->check(is_round());
   app.add_option("--flag-edges", options->flagging.edge_channels, "Flag this many channels at each end of the band");
@@ -215,7 +244,10 @@ Action define_ms(CLI::App& app) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_flag("--plain-weights", options->flagging.plain_weights,
                "Weigh by good seconds alone, and not by the inputs' powers; very short integrations need it");
-  return [options] { return options->graph.empty() ? export_run(*options) : export_standard_input(*options); };
+  return [options] {
+    if (!options->archive.folder.empty()) return export_archive(*options);
+    return options->graph.empty() ? export_run(*options) : export_standard_input(*options);
+  };
 }
 
 struct PictureOptions {

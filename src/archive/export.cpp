@@ -116,6 +116,8 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   // A guest's stages all run at a checkpoint, but may not have settled by then.
   const LateStart late = run.options.late_start();
   manifest.late = plan.start().file.empty() ? late : LateStart{.from = late.from};
+  manifest.contents = plan.contents;
+  if (plan.contents != Contents::everything) manifest.late = {};
   if (run.has_had_one_schedule() && run.options.clock.rate > 0) {
     manifest.origin_unix_ns = std::max<std::int64_t>(run.origin_unix_ns, 0);
     manifest.rate = fmt::format("{}", run.options.clock.rate);
@@ -128,7 +130,7 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   archive.add(kSignedGraphPath, Buffer(graph.text));
   files.write(kGraphPath, Buffer(graph.text));
 
-  archive.add(plan.first);
+  if (plan.contents == Contents::everything) archive.add(plan.first);
   std::vector<std::vector<std::string>> frames(plan.logs.size());
   std::vector<std::vector<std::string>> sums(plan.logs.size());
   std::vector<std::vector<std::string>> digests(plan.logs.size());
@@ -142,6 +144,7 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
     digests[*piece.log].push_back(done.digests);
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (plan.contents == (graph.is_feed(log) ? Contents::outputs : Contents::input)) continue;
     archive.add(frames_path(observation.plan().logs[log]), plan.logs[log], frames[log]);
     if (!graph.is_feed(log)) archive.add(output_sums_path(graph.log(log).name), sums_of(plan.logs[log]), sums[log]);
     if (needs_digests(run.logs[log], plan.logs[log]))

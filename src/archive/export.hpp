@@ -45,7 +45,8 @@ struct ExportPlan {
   std::vector<Series> logs;
   Round stride = 0;  // Of the run's stretches, if their records are to be copied.
   Plan history;      // The run's plan when the rounds were chosen. Another version of the run has the same id.
-  TL_FIELDS(run, asked, end, first, logs, stride, history)
+  Contents contents = Contents::everything;  // Otherwise `first` is blank, and the other logs have no rounds.
+  TL_FIELDS(run, asked, end, first, logs, stride, history, contents)
 
   const Checkpoint& start() const { return first.checkpoints.at(0); }
   // Earliest first, since those are the next to be trimmed.
@@ -57,6 +58,11 @@ struct ExportPlan {
 // span.
 ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
                        std::size_t piece_bytes);
+
+// The same for an archive of only the input, or only the outputs. Each log begins and ends where it does, but none may
+// fall short of the span while the run could add to it.
+ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Span& span, Round floor,
+                     std::size_t piece_bytes);
 
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece);
 // Both read every byte back, and compare it with the hashes that were taken when it was written.

@@ -240,6 +240,42 @@ ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& 
   return Planner(observation, span, floor).plan(files, piece_bytes);
 }
 
+ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Span& span, Round floor,
+                     std::size_t piece_bytes) {
+  const Graph& graph = observation.graph();
+  ExportPlan plan{.run = observation.plan().run, .asked = span, .contents = contents};
+  const Round begins = observation.plan().options.first_round();
+  if (span.from.value_or(begins) < begins)
+    throw BadInput(fmt::format("run {} begins at round {}", observation.plan().name, begins));
+  std::map<LogId, Rounds> wanted;
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    if (graph.is_feed(log) != (contents == Contents::input)) continue;
+    const Round end = observation.end(log, span.end);
+    const LogLayout& layout = observation.plan().logs[log];
+    if (span.end != kForever && end < span.end &&
+        (graph.is_feed(log) ? observation.plan().under_way() : !observation.plan().ended()))
+      throw BadInput(
+          fmt::format("{} goes only up to round {} yet; give --to {}, or leave it out", layout.title(), end, end));
+    wanted[log] = {std::min(end, span.from.value_or(std::max({begins, floor, layout.trimmed}))), end};
+    if (!wanted[log].empty() && !layout.keeps(wanted[log]))
+      throw BadInput(fmt::format("{} starts at round {}: earlier rounds were trimmed", layout.title(), layout.trimmed));
+    plan.end = std::max(plan.end, end);
+  }
+  if (std::ranges::all_of(wanted, [](const auto& log) { return log.second.empty(); }))
+    throw BadInput(
+        fmt::format("there is nothing to export from round {} up to {}", span.from.value_or(begins), plan.end));
+  if (span.end != kForever && plan.end < span.end) {
+    throw BadInput(fmt::format("run {} can be exported only up to round {}; give --to {}, or leave it out",
+                               observation.plan().name, plan.end, plan.end));
+  }
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    const Rounds rounds = wanted.contains(log) ? wanted.at(log) : Rounds{plan.end, plan.end};
+    plan.logs.push_back(Series::of(rounds, graph.log(log).frame_bytes, piece_bytes));
+  }
+  plan.first.checkpoints.push_back({.cuts = {0}});
+  return plan;
+}
+
 std::vector<Piece> ExportPlan::pieces() const {
   std::vector<Piece> all;
   for (LogId log = 0; log < logs.size(); ++log) {

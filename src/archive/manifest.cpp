@@ -41,7 +41,8 @@ void refuse_oddities(const Json& value, int depth = 0) {
 }
 
 void check(const Manifest& manifest) {
-  demand(manifest.rounds < kForever && !manifest.checkpoints.empty(), "it has no start or no end");
+  demand(manifest.rounds < kForever && manifest.checkpoints.empty() == (manifest.contents != Contents::everything),
+         "it has no start or no end");
   demand(std::max({manifest.late.cut, manifest.late.begins, manifest.late.from}) <= manifest.rounds,
          "it begins beyond the end");
   for (const auto& [path, entry] : manifest.files) demand(stays_inside(path), "a path leaves the folder");
@@ -91,6 +92,8 @@ std::string to_json(const Manifest& manifest) {
   json["format"] = kFormat;
   if (manifest.vouched) json["vouched"] = *manifest.vouched;
   if (manifest.late != LateStart{}) json["late_start"] = manifest.late;
+  if (manifest.contents != Contents::everything)
+    json["only"] = manifest.contents == Contents::input ? "input" : "outputs";
   return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -105,6 +108,10 @@ Manifest parse_manifest(std::string_view text) {
     auto manifest = json.get<Manifest>();
     if (json.contains("vouched")) manifest.vouched = json.at("vouched").get<std::vector<std::string>>();
     manifest.late = json.value("late_start", LateStart{});
+    if (json.contains("only")) {
+      demand(json.at("only") == "input" || json.at("only") == "outputs", "it has only something unknown");
+      manifest.contents = json.at("only") == "input" ? Contents::input : Contents::outputs;
+    }
     check(manifest);
     return manifest;
   } catch (const Json::exception& error) {

@@ -61,6 +61,9 @@ struct Fingerprints {
   TL_FIELDS(first, end, file)
 };
 
+// Only an archive with both sides of a run can be run again. The others have no checkpoint.
+enum class Contents : std::uint8_t { everything, input, outputs };
+
 struct Manifest {
   std::string name;  // Of the run.
   std::string run;
@@ -77,6 +80,7 @@ struct Manifest {
   // The hashes of the code that the signer stands for. Any other is only the cluster's. Early archives do not say.
   std::optional<std::vector<std::string>> vouched;
   LateStart late;  // If it starts where a guest began.
+  Contents contents = Contents::everything;
 };
 
 // Whether they come to more than a whole piece, and so are worth a worker on every machine.

@@ -161,6 +161,13 @@ bool is_left_over(const fs::path& folder, const std::string& path) {
   return is_regular_file(folder / path) && sha256(Buffer(read_file(folder / path)).view()).starts_with(name.str(1));
 }
 
+CLI::Option* add_trust(CLI::App& app, std::vector<std::string>& files) {
+  return app
+      .add_option("--trust", files, "The public key that it must be signed with (default: those that this user keeps)")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+}
+
 // As much of the run's plan as it takes to tell the time of a round.
 Plan schedule_of(const archive::Manifest& manifest) {
   Plan plan{.name = manifest.name, .origin_unix_ns = static_cast<std::int64_t>(manifest.origin_unix_ns)};
@@ -170,11 +177,16 @@ Plan schedule_of(const archive::Manifest& manifest) {
 
 }  // namespace
 
+void ArchiveOptions::add_instead_of_cluster(CLI::App& app) {
+  is_only_read = true;
+  auto* named = app.add_option("--archive", folder, "Read this archive, and no cluster")->type_name("FOLDER");
+  for (const char* option : {"--dir", "--etcd", "--run"}) named->excludes(option);
+  add_trust(app, trust)->needs(named);
+}
+
 void ArchiveOptions::add_folder_to(CLI::App& app) {
   app.add_option("folder", folder, "The archive")->required();
-  app.add_option("--trust", trust, "The public key that it must be signed with (default: those that this user keeps)")
-      ->type_name("FILE")
-      ->allow_extra_args(false);
+  add_trust(app, trust);
   // Lets code run that the signer only had from the cluster; there is no speed to measure. Off, since that code could
   // read this user's keys. Turn it on if you trust all who could submit to that cluster. See
   // journal/bugs/541-audit-runs-code-that-export-signed.md.
@@ -206,7 +218,14 @@ OpenArchive::OpenArchive(const ArchiveOptions& options, Unvouched unvouched)
       loaded(load(*this, options, unvouched)) {
   if (options.trust_code) remember_code(loaded.graph);
   const archive::Manifest& manifest = archive.manifest();
-  const auto [from, to] = options.span.resolve(schedule_of(manifest), loaded.graph);
+  if (options.is_only_read) return;
+  if (!can_be_run() && options.only_compares && changes.empty()) return;
+  if (!can_be_run()) {
+    throw BadInput(
+        fmt::format("the archive has only {}, so nothing can be run again; `tidelock read --archive` gives them",
+                    manifest.contents == archive::Contents::input ? "a recording's feeds" : "outputs"));
+  }
+  const auto [from, to] = resolve(options.span);
   start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];
   span = {from.value_or(first_round(manifest, loaded.graph, start)), to.value_or(manifest.rounds)};
   if (span.end > manifest.rounds) throw BadInput(fmt::format("the archive goes only up to round {}", manifest.rounds));
@@ -219,6 +238,10 @@ OpenArchive::OpenArchive(const ArchiveOptions& options, Unvouched unvouched)
         "or `tidelock import` the archive, and `replay` that run with this graph",
         loaded.graph.nodes[node].name, options.graph, start.round()));
   }
+}
+
+std::pair<std::optional<Round>, std::optional<Round>> OpenArchive::resolve(const SpanOptions& span) const {
+  return span.resolve(schedule_of(archive.manifest()), loaded.graph);
 }
 
 archive::RerunFrom OpenArchive::rerun_from() const {

@@ -1,7 +1,7 @@
 // What `audit`, `replay` and `import` share: an archive whose signature has been checked, with the code to run it.
 #pragma once
 
-#include "archive/audit.hpp"
+#include "archive/archived_log.hpp"
 #include "cli/command_line.hpp"
 #include "cli/common/span_options.hpp"
 #include "linux/disk/archive_folder.hpp"
@@ -20,6 +20,10 @@ struct ArchiveOptions {
   std::vector<std::string> plugins;
   bool only_compares = false;  // No output leaves, so none need say that another graph made it.
 
+  bool is_only_read = false;  // So it need not be one that can be run again, and `span` is left to its reader.
+
+  // For a command that otherwise reads a cluster, and has its options already.
+  void add_instead_of_cluster(CLI::App& app);
   void add_folder_to(CLI::App& app);
   void add_to(CLI::App& app);  // That, and the ways to run it otherwise.
 };
@@ -33,6 +37,11 @@ struct OpenArchive {
   explicit OpenArchive(const ArchiveOptions& options, Unvouched unvouched = Unvouched::refuse);
 
   archive::RerunFrom rerun_from() const;  // In this process.
+  archive::ArchivedLog log(const std::string& name, bool is_feed) const {
+    return {archive, loaded.graph, name, is_feed, rerun_from()};
+  }
+  std::pair<std::optional<Round>, std::optional<Round>> resolve(const SpanOptions& span) const;
+  bool can_be_run() const { return archive.manifest().contents == archive::Contents::everything; }
 
   // Prints the verdict, and returns the exit code.
   int report(const Verdict& verdict) const;

@@ -4,6 +4,7 @@
 
 #include "archive/piece_dealer.hpp"
 #include "cli/archive/archive_options.hpp"
+#include "cli/archive/export_follower.hpp"
 #include "cli/archive/export_progress.hpp"
 #include "cli/archive/leased_pin.hpp"
 #include "cli/command.hpp"
@@ -37,6 +38,10 @@ struct Options {
   bool quick = false;
   bool trust_code = false;
   bool scatter = false;
+  bool only_outputs = false;
+  bool follow = false;
+  std::string every = "1m";
+  std::string then;
   unsigned workers = 2;
   std::size_t piece_mib = kPieceBytes / kMiB;
 };
@@ -77,9 +82,8 @@ class Export {
           "the outputs of run {} have not been found identical to its archive's; finish its `tidelock import` first",
           observation_->plan().name));
     }
-    if (observation_->graph().outputs.empty())  // It is fetched while the cluster is surely there.
-      throw BadInput(
-          "a recording computes nothing; export one of its guests, whose archive has the feeds that it follows");
+    // The graph is fetched while the cluster is surely there.
+    contents_ = contents_for(observation_->graph(), options.only_outputs);
     check_libraries();
   }
 
@@ -87,14 +91,15 @@ class Export {
     const auto [from, end] = options_.span.resolve(observation_->plan(), observation_->graph());
     const Span span{from, end.value_or(kForever)};
     if (!notes_.plan()) make_plan(span);
-    if (plan().run != observation_->plan().run || plan().asked != span) {
+    if (plan().run != observation_->plan().run || plan().asked != span || plan().contents != contents_) {
       throw BadInput(options_.folder +
                      " holds an unfinished export of another run or span; ask for that again to "
                      "finish it, or choose a new folder");
     }
     check_history(observation_->plan());
-    if (span == Span{}) left_out_ = what_is_left_out();
-    left_out_ += feeds_left_out();
+    if (span == Span{}) left_out_ = is_whole() ? what_is_left_out() : pins_left_out(first_of_every_log());
+    left_out_ += contents_ == Contents::outputs ? "not in it: the input, without which it cannot be audited\n"
+                                                : feeds_left_out();
     pieces_ = plan().pieces();
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
@@ -106,10 +111,17 @@ class Export {
  private:
   const ExportPlan& plan() const { return *notes_.plan(); }
 
+  bool is_whole() const { return contents_ == Contents::everything; }
+  Round first_of_every_log() const {
+    Round first = 0;
+    for (const Series& log : plan().logs) first = std::max(first, log.rounds().empty() ? 0 : log.first);
+    return first;
+  }
+
   bool may_order() const { return is_served_ && access_.key.may_write(); }
 
   // This process holds the signing key, and whoever has broken into a cluster chooses the code of its runs.
-  bool may_run_again() const { return !options_.quick && (options_.trust_code || !has_foreign_code()); }
+  bool may_run_again() const { return is_whole() && !options_.quick && (options_.trust_code || !has_foreign_code()); }
   bool has_foreign_code() const {
     return !observation_->graph().plugins.empty() || !is_own_code(observation_->graph().built_in);
   }
@@ -122,9 +134,11 @@ class Export {
     }
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
     const bool trims = observation_->plan().options.retain != kForever && !observation_->plan().ended();
+    const std::size_t piece_bytes = options_.piece_mib * kMiB;
     ExportPlan plan =
-        plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
-    if (!may_run_again() || is_large(plan.logs)) plan.stride = observation_->plan().stride;
+        is_whole() ? plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, piece_bytes)
+                   : plan_copy(*observation_, contents_, span, pin_ ? pin_->span().first : 0, piece_bytes);
+    if (is_whole() && (!may_run_again() || is_large(plan.logs))) plan.stride = observation_->plan().stride;
     plan.history = observation_->plan();
     plan.history.peaks = {};
     notes_.note(plan);
@@ -173,7 +187,7 @@ class Export {
   void pin_what_is_left(Round first) {
     if (!may_order()) return;
     if (observation_->plan().options.guest) pin_host(first);
-    for (const Series& log : plan().logs) first = std::max(first, log.first);
+    first = std::max(first, first_of_every_log());
     const Rounds left{pin_ ? pin_->span().first : first, plan().end};
     try {
       if (!left.empty() && (!pin_ || pin_->span() != left)) pin_ = std::make_unique<LeasedPin>(session_, left);
@@ -258,10 +272,13 @@ class Export {
     if (verdict && !verdict->is_identical())
       throw Failure("the archive is written, but running it again " + verdict->headline());
     fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name,
-               first_round(archive.manifest(), graph, plan().start()), plan().end, options_.folder);
+               is_whole() ? first_round(archive.manifest(), graph, plan().start()) : first_of_every_log(), plan().end,
+               options_.folder);
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
-               verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
+               verdict      ? verdict->grounds()
+               : is_whole() ? "it has not been run again; `tidelock audit` does that\n"
+                            : "");
     if (archive.manifest().vouched->size() < graph.built_in.size() + graph.plugins.size()) {
       fmt::print(stderr,
                  "it has code that you did not submit, and says that you do not vouch for that: `audit` confines it, "
@@ -302,8 +319,18 @@ class Export {
         names.push_back(log.name);
     }
     if (names.empty()) return {};
-    return fmt::format("not in it: these feeds of run {}, which only a guest that follows them can export: {}\n",
-                       guest->host_name, fmt::join(names, ", "));
+    return fmt::format("not in it: these feeds of run {}, which its own archive would have: {}\n", guest->host_name,
+                       fmt::join(names, ", "));
+  }
+
+  std::string pins_left_out(Round first) const {
+    std::string text;
+    for (const auto& [name, pin] : observation_->plan().pins) {
+      if (pin.leased || pin.span.first >= first) continue;
+      text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,
+                          std::min(pin.span.end, plan().end));
+    }
+    return text;
   }
 
   // Whoever asks for a whole run may be about to delete it.
@@ -327,11 +354,7 @@ class Export {
       text += fmt::format("not in it: rounds {} up to {}, for want of their {}; `tidelock read` gives them\n", from,
                           first, input > from ? "input" : "checkpoint");
     }
-    for (const auto& [name, pin] : run.pins) {
-      if (pin.leased || pin.span.first >= first) continue;
-      text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,
-                          std::min(pin.span.end, plan().end));
-    }
+    text += pins_left_out(first);
     for (LogId log = 0; run.ended() && observation_->graph().is_feed(log); ++log) {
       const Round end = plan().logs[log].end;
       try {
@@ -373,12 +396,24 @@ class Export {
   SigningKey key_;
   ArchiveFolder folder_;
   ExportNotes notes_;
+  Contents contents_ = Contents::everything;
   std::unique_ptr<LeasedPin> pin_;
   std::unique_ptr<LeasedPin> host_pin_;
   std::vector<Piece> pieces_;
   std::string left_out_;
   std::map<std::size_t, Written> sound_;  // Written or read back by this command. Nothing else is signed.
 };
+
+void export_each_span(const Options& options) {
+  const auto write = [&](const ClusterLocation& cluster, const std::filesystem::path& folder, Rounds span) {
+    Options own = options;
+    own.cluster.run = cluster.run;
+    own.folder = folder;
+    own.span = {std::to_string(span.first), std::to_string(span.end)};
+    Export(own).run();
+  };
+  follow({options.cluster, options.folder, options.span, options.every, options.then, options.only_outputs, write});
+}
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
@@ -411,6 +446,17 @@ Action define(CLI::App& app) {
                  "A shared library of a plugin, which you keep yourself")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  app.add_flag("--only-outputs", options->only_outputs,
+               "Store the outputs' frames, and no input; that cannot be run again");
+  auto* follow =
+      app.add_flag("--follow", options->follow, "Write an archive into the folder for each span, until the run ends");
+  app.add_option("--every", options->every, "The length of a span: rounds, or a time such as 90s, 10m or 1h")
+      ->capture_default_str()
+      ->needs(follow);
+  app.add_option("--then", options->then,
+                 "A shell command for each, which is its $1. The span is kept until that exits with 0")
+      ->type_name("COMMAND")
+      ->needs(follow);
   const std::string large = "For a large export, which the machines write";
   app.add_option("--workers", options->workers, "How many processes write on each machine")
       ->capture_default_str()
@@ -425,13 +471,16 @@ Action define(CLI::App& app) {
   // journal/archives/exporting-in-pieces.md.
   app.add_flag("--scatter", options->scatter,
                "They share no file system, so each writes to its own folder of that name")
+      ->excludes(follow)
       ->group(large);
   app.footer(
       "Prints the SHA-256 of the signed manifest, which vouches for every byte of the archive.\n"
       "If it is interrupted, the same command goes on where it stopped.");
   return [options] {
     sort_out_to(*options);
-    return Export(*options).run();
+    if (!options->follow) return Export(*options).run();
+    export_each_span(*options);
+    return 0;
   };
 }
 

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "cli/archive/archive_options.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
@@ -14,6 +15,7 @@ namespace {
 
 struct Options {
   ClusterOptions cluster;
+  ArchiveOptions archive;
   std::string output;
   SpanOptions span;
   bool follow = false;
@@ -81,18 +83,40 @@ void print_with_kept(Options& options, Rounds rounds) {
   fmt::print(stderr, "{} bytes of kept samples took the place of flags\n", filled);
 }
 
+void print_from_archive(const Options& options) {
+  const OpenArchive open(options.archive, Unvouched::confine);
+  archive::ArchivedLog log = open.log(options.output, options.feed);
+  const auto [from, to] = open.resolve(options.span);
+  const Rounds rounds = log.choose(from, to);
+  std::vector<std::byte> bytes;
+  for (Round round = rounds.first; round < rounds.end; ++round) {
+    const ByteView frame = log.at(round);
+    bytes.insert(bytes.end(), frame.begin(), frame.end());
+    if (bytes.size() < kLogBatchBytes && round + 1 < rounds.end) continue;
+    write_fully(STDOUT_FILENO, bytes);
+    bytes.clear();
+  }
+}
+
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
+  options->archive.add_instead_of_cluster(app);
   app.add_option("output", options->output, "The output")->required();
   options->span.add_to(app);
-  auto* follow = app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
+  auto* follow = app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run")
+                     ->excludes("--archive");
   auto* feed = app.add_flag("--feed", options->feed, "Read what an input node was fed, instead of an output");
   app.add_flag("--kept", options->kept, "With the samples that its receivers have kept, in the place of flags")
       ->needs(feed)
-      ->excludes(follow);
+      ->excludes(follow)
+      ->excludes("--archive");
   return [options] {
     fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kLogBatchBytes);
+    if (!options->archive.folder.empty()) {
+      print_from_archive(*options);
+      return 0;
+    }
     const Rounds rounds = resolve(options->span, options->cluster);
     if (options->kept) {
       print_with_kept(*options, rounds);

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/guests.md: a guest's archive "has the shared feeds too", and "a recording is exported only through a guest".
+"""docs/guests.md: a guest's archive "has the shared feeds too".
 A guest covers one transient, with --from and --to, and audits as identical. Nothing has been trimmed, but an
 export of that span exits 1, and says that it has. With --control it begins at round 0."""
 # Bug: 1444

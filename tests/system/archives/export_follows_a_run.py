@@ -1,0 +1,78 @@
+#!/usr/bin/python3
+"""docs/archive.md, `export --follow`. A run trims while its exporter's command fails, and while the exporter is dead.
+Its spans still join up to all of the run, and nothing is held afterwards.
+
+It exports a guest; or in the case `outputs` only that guest's outputs, and in the case `recording` its host."""
+# Cases: outputs, recording
+import sys
+from pathlib import Path
+
+from support.lab import T, status, tl, until
+from support.lab.guests import GuestLab, frames
+
+CASE = sys.argv[1] if sys.argv[1:] else "guest"
+RUN = "sky" if CASE == "recording" else "core"
+LOG = ["--feed", "dish"] if CASE == "recording" else ["out"]
+EVERY = 1000
+
+
+def taken() -> list[Path]:
+    return sorted((c.root / "taken").iterdir())
+
+
+def ends(archive: Path) -> list[int]:
+    return [int(word) for word in archive.name.split("-")[1:]]
+
+
+def said() -> str:
+    return (c.root / "follower.log").read_text()
+
+
+with GuestLab() as c:
+    c.cluster(3)
+    c.record("--machines", 3, "--retain", 1000, "--checkpoint-every", 100)
+    c.follow("core", "--retain", 1000)
+    c.follow("twin")
+    (c.root / "taken").mkdir()
+    command = f'test ! -e {c.root}/broken && mv "$1" {c.root}/taken'
+    c.start("follower", [T, "export", c.root / "night", *c.at, "--run", RUN, "--follow", "--every", EVERY,
+                         "--then", command, *["--only-outputs"] * (CASE == "outputs")])
+    assert until(lambda: "it begins at round 0" in said(), 60), said()
+    c.feed_to(2100, "core", "twin")
+    assert until(lambda: len(taken()) == 2, 90), said()
+
+    (c.root / "broken").touch()
+    c.trim_past(4000, "core", "twin")
+    assert until(lambda: "rounds from 2000 on are held" in said(), 90), said()
+    c.kill("follower")
+    c.trim_past(c.fed + 1000, "core", "twin")
+    c.trim_past(4000, "core", "twin", run="core", logs="outputs")
+    assert len(taken()) == 2
+    (c.root / "broken").unlink()
+    follower = c.start("follower")
+    c.feed_to(c.fed + 50, "core", "twin")
+    c.must("stop", "--run", RUN)
+    assert follower.wait(180) == 0, said()
+
+    last = status(c, RUN)["inputs"][0]["acked"] if CASE == "recording" else status(c, RUN)["outputs"][0]["saved"]
+    bounds = [*range(0, last, EVERY), last]
+    assert [ends(each) for each in taken()] == [list(pair) for pair in zip(bounds, bounds[1:])], taken()
+    joined = b""
+    for archive in taken():
+        first, end = ends(archive)
+        assert tl("audit", archive).stdout == (b"identical\n" if CASE == "guest" else b"intact\n")
+        joined += tl("read", "--archive", archive, *LOG, "--from", first, "--to", end).stdout
+    assert joined == (frames(0, last) if CASE == "recording" else
+                      c.must("read", "--run", "twin", "out", "--follow", "--to", last))
+    assert c.pins("sky") == c.pins("core") == []
+
+    second = taken()[1]
+    assert tl("read", "--archive", second, *LOG, "--to", 2001).returncode == 2
+    if CASE != "guest":
+        assert b"nothing can be run again" in tl("replay", second).stderr
+        other = ["out"] if CASE == "recording" else ["--feed", "dish"]
+        assert b"has only" in tl("read", "--archive", second, *other).stderr
+    piece = next(second.glob("*/*/*.frames"))
+    piece.write_bytes(b"\xff" + piece.read_bytes()[1:-1] + b"\xff")
+    for refusal in tl("audit", second), tl("read", "--archive", second, *LOG):
+        assert (refusal.returncode, refusal.stdout) == (2, b"") and b"damaged" in refusal.stderr, refusal
