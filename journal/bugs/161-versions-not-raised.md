@@ -9,6 +9,6 @@ changes anything (`linux/disk/stored_plans`). Where the label is missing, the pl
 
 **Test.** `tests/system/cli/folder_of_an_older_version_is_not_taken_for_empty.py`; `tests/system/cli/formats_test.py` tries each command, and compares the folder afterwards.
 
-**Cost.** Folders and etcds from before c29404f are refused, not converted: [export and import](../../docs/deploy.md#maintenance) their runs. Those of c29404f are read ([525](525-upgrade-leaves-data-behind.md)). Archives are as they were.
+**Cost.** Folders and etcds from before c29404f are refused, not converted: [export and import](../../docs/deploy.md#upgrading) their runs. Those of c29404f are read ([525](525-upgrade-leaves-data-behind.md)). Archives are as they were.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -245,7 +245,7 @@ void define_night(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->type_name("X,Y")
       ->excludes(iers);
-  app.add_option("--days", options.days, "How long the delay model lasts. Anything later is flagged")
+  app.add_option("--days", options.days, "How long the delay model lasts. A run goes no further")
       ->capture_default_str()
       ->check(CLI::Range(1, 400));
   // Lets an operator change scans and gains during a run; there is no speed to measure. Off, since it adds a feed that

@@ -34,6 +34,7 @@ class SimMachine {
   const ClusterMap& map() const { return view_->map(); }
   // Powers it on if need be, and starts an agent unless one is running.
   void start();
+  void install(std::uint8_t wire_version) { config_.wire_version = wire_version; }  // For its next start.
 
   // An agent that gives up stays down until start().
   std::function<void(const std::string& message)> on_failure;

@@ -19,7 +19,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       self_{
           config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set, config_.bandwidth,
           config_.host, config_.rack,    config_.processor},
-      follower_(loop, store_, self_),
+      follower_(loop, store_, self_, config_.wire_version),
       detours_(network, follower_.map(), self_.incarnation),
       network_(detours_),
       context_{loop,
@@ -61,7 +61,18 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
-  claim_folder(loop, disk, {.disk = loop.random(), .machine = config_.name}, life_, [this](DiskId id) { join(id); });
+  follower_.keep_vigil = [this, &network](Task then) { keep_vigil(network, std::move(then)); };
+  claim_folder(loop, disk, {.disk = loop.random(), .machine = config_.name}, life_, follower_.keep_vigil,
+               [this](DiskId id) { join(id); });
+}
+
+void Agent::keep_vigil(Network& network, Task then) {
+  vigil_.reset();
+  vigil_ = std::make_unique<Vigil>(context_.loop, network, own_store_, config_.name, config_.wire_version,
+                                   [this, then = std::move(then)] {
+                                     vigil_.reset();
+                                     then();
+                                   });
 }
 
 void Agent::join(DiskId disk) {

@@ -7,6 +7,7 @@
 #include "agent/session/coordinator_session.hpp"
 #include "agent/session/detours.hpp"
 #include "agent/session/prober.hpp"
+#include "agent/session/vigil.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/store_bypass.hpp"
 #include "coordinator/coordinator.hpp"
@@ -27,6 +28,7 @@ struct AgentConfig {
   std::string rack;
   std::string processor;
   std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
+  std::uint8_t wire_version = 0;      // For the cluster's record. With 0, that bars no release.
 };
 
 class Agent {
@@ -36,11 +38,13 @@ class Agent {
   const ClusterMap& map() const { return follower_.map(); }
   Incarnation incarnation() const { return self_.incarnation; }
   const CommitLatencies& latencies() const { return *context_.latencies; }
+  bool is_barred() const { return vigil_ && vigil_->is_barred(); }
   bool coordinator_lacks_store() const {
     return (session_ && session_->coordinator_lacks_store()) || (coordinator_ && coordinator_->cannot_write());
   }
 
  private:
+  void keep_vigil(Network& network, Task then);
   void join(DiskId disk);
   void on_new_map(bool afresh);
   void follow_runs();
@@ -66,6 +70,7 @@ class Agent {
   RunGraphs graphs_;
   std::optional<PlanFiles> plans_;  // Once the folder is known to be this machine's.
   Prober prober_;
+  std::unique_ptr<Vigil> vigil_;
   std::unique_ptr<CoordinatorSession> session_;
   std::unique_ptr<Coordinator> coordinator_;
   std::map<RunId, RunShare> shares_;

@@ -47,6 +47,8 @@ constexpr Example kExamples[] = {
      "tidelock receive --dir night m000h --format spead --listen 239.10.0.8+7:7148 --sender 10.8.0.1 --sync-time "
      "1803891600"},
     {"recover", "tidelock recover --etcd http://etcd0:2379 --key key --machines 600"},
+    {"pause", "tidelock pause --etcd http://etcd0:2379 --key key"},
+    {"pause", "tidelock pause --etcd http://etcd0:2379 --key key --undo --machines 598"},
     {"pin", "tidelock pin --etcd http://etcd0:2379 --key key --from 2027-03-01T14:07:31 --to 2027-03-01T14:07:33"},
     {"reference", "tidelock reference graph.toml --rounds 1000 --output out | sha256sum"},
     {"replay", "tidelock replay archive --dir again"},

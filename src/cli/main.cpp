@@ -40,7 +40,8 @@ const char* heading(Group group) {
 int dispatch(int argc, char** argv) {
   CLI::App app("Runs a graph of processes across machines in lockstep logical rounds.", "tidelock");
   app.require_subcommand(1);
-  app.set_version_flag("--version", fmt::format("tidelock {} (wire version {})", TIDELOCK_VERSION, kWireVersion));
+  app.set_version_flag("--version",
+                       fmt::format("tidelock {} (wire version {})", TIDELOCK_VERSION, tidelock::wire_version()));
   app.failure_message(explain_usage);
   std::map<const CLI::App*, Action> actions;
   std::ranges::sort(Command::all(), {},

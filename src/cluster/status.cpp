@@ -206,6 +206,14 @@ std::string roughly(double seconds) {
   return seconds < 7200 ? fmt::format("{:.0f} minutes", seconds / 60) : fmt::format("{:.0f} hours", seconds / 3600);
 }
 
+// A run that is submitted again has only the options that were given then.
+std::string describe_retention(const Status& status) {
+  if (!status.options.is_original() || !is_under_way(status.state)) return {};
+  if (status.options.retain != kForever) return fmt::format("retains the latest {} rounds\n", status.options.retain);
+  const bool has_trimmed = !status.options.guest && std::ranges::any_of(status.logs, &LogStatus::trimmed);
+  return has_trimmed ? "has no --retain any more, and keeps every round from now on\n" : "";
+}
+
 }  // namespace
 
 void Status::check() const {
@@ -319,6 +327,7 @@ std::string to_json(const Status& status) {
             {"logging", is_logging(status.state)},
             {"room_ends_in_s", status.room_s ? Json(*status.room_s) : Json()},
             {"bridge_s", status.bridge_s},
+            {"retain", status.options.retain != kForever ? Json(status.options.retain) : Json()},
             {"problems", status.problems},
             {"notes", describe_leftovers(status)},
             {"coordinator", status.coordinator},
@@ -427,6 +436,7 @@ std::string to_text(const Status& status) {
                     log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
   }
   text += describe_flags(status);
+  text += describe_retention(status);
   for (const std::string& line : describe_leftovers(status)) text += line + '\n';
   for (const MachineStatus& each : status.machines) {
     if (each.standing != Standing::drained) continue;

@@ -6,6 +6,7 @@
 #include "coordinator/runs/maintenance.hpp"
 #include "coordinator/runs/needs.hpp"
 #include "coordinator/runs/order_book.hpp"
+#include "coordinator/runs/pause_keeper.hpp"
 #include "coordinator/status/event_history.hpp"
 
 namespace tidelock {
@@ -19,7 +20,8 @@ struct ClusterState {
         history(loop, store),
         index(loop, store),
         working_set(loop, store, index),
-        recovery(loop, network, store, index, working_set, detector) {}
+        recovery(loop, network, store, index, working_set, detector),
+        pause(loop) {}
 
   Store& store;
   std::size_t file_bytes;  // Of a log.
@@ -30,6 +32,7 @@ struct ClusterState {
   Recovery recovery;
   OpenRuns runs;
   OrderBook orders;
+  PauseKeeper pause;
 
   OpenRun* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
   const OpenRun* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }

@@ -221,6 +221,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     OpenRun& run = state_.runs.at(id);
     const Plan& plan = map().runs.at(id);
     Ties ties = state_.ties_of(plan, next);
+    ties.closes_logs = state_.pause.closes_logs();
     ties.may_trim = !holds_trims_;
     ties.is_out_of_room = run.limits().are_near;
     if (plan.state == RunState::starting && run.steering() != nullptr)

@@ -172,6 +172,7 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
     return map.phase == Phase::suspended ? Outcome{Result::failed, kNeedsRecovery} : Outcome{};
   }
   if (verb == Verb::submit) return apply_submit(map, next);
+  if (verb == Verb::pause) return apply_pause(map, next);
   if (verb == Verb::rebalance) return apply_rebalance(map, next);
   if (request_.run == 0) request_.run = map.latest;
   if (verb == Verb::list) return done_if(state_.index.ready());
@@ -454,6 +455,12 @@ Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {
   return any ? done_if(all)
              : refused_if(request_.run != 0 ? "that run is not running"
                                             : "no observation is running; the next one will use every machine");
+}
+
+Outcome RequestHandler::apply_pause(const ClusterMap& map, Proposal& next) {
+  if (map.paused_at > request_.known) return {Result::done};
+  if (next.phase != Phase::normal) return {};
+  return refused_if(state_.pause.advance(next, !state_.detector.calling_roll() && !state_.recovery.is_taking_in()));
 }
 
 // Or the loss of etcd would undo what the operator has been told is done.

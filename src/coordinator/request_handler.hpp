@@ -48,6 +48,7 @@ class RequestHandler {
   void look_for_graph();
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);
+  Outcome apply_pause(const ClusterMap& map, Proposal& next);
   void begin_anew_if_overruled(const Plan& plan, const ClusterMap& map);
   Outcome await_disks(const Plan& plan, const ClusterMap& map);
 

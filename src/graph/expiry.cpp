@@ -30,8 +30,8 @@ std::optional<Expiry> expiry_of(const Graph& graph, Round rounds) {
         fmt::format(" ({:%FT%T} UTC)", fmt::gmtime(*start + std::lround(std::min(count / graph.rate, kMostSeconds))));
   }
   return Expiry{end, end - static_cast<Round>(notice),
-                fmt::format("the delay model ends at {}, and the run's output is flagged from then on; go on with a "
-                            "graph that has a later --start, or more --days",
+                fmt::format("the delay model ends at {}, and the graph goes no further; go on with one that has a "
+                            "later --start, or more --days",
                             when)};
 }
 

@@ -47,6 +47,14 @@ void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& labe
   }));
 }
 
+// Nothing of this format is written until the earlier program would refuse the folder.
+void convert(Disk& disk, Lifetime& life, const FolderLabel& label, const std::function<void(DiskId)>& done) {
+  disk.replace(kPath, {encode_label(label)}, life.guard([done, id = label.disk](DiskResult result) {
+    if (result != DiskResult::ok) throw Failure("cannot label this folder with its new format; make some room");
+    done(id);
+  }));
+}
+
 // Without its label, a folder's plans say whose rounds it has. Another machine would delete them as none of its own.
 void check_plans_are_for(const std::string& machine, std::vector<FileInfo> files, Disk& disk, Lifetime& life,
                          const Task& done) {
@@ -73,24 +81,22 @@ std::optional<FolderLabel> decode_label(const Buffer& file) {
   return std::nullopt;
 }
 
-void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done) {
-  disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {
-    const std::optional<FolderLabel> found = decode_label(file);
-    found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
-    FolderLabel label = found.value_or(fresh);
-    if (std::exchange(label.format, FolderLabel::kFormat) != FolderLabel::kFormat) {
-      // Nothing of this format is written until the earlier program would refuse the folder.
-      return disk.replace(kPath, {encode_label(label)}, life.guard([done, id = label.disk](DiskResult result) {
-        if (result != DiskResult::ok) throw Failure("cannot label this folder with its new format; make some room");
-        done(id);
-      }));
-    }
-    if (std::ranges::equal(file.view(), encode_label(label).view())) return done(label.disk);
-    const Task write = [&loop, &disk, &life, label, done] {
-      write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
-    };
-    found ? write() : check_plans_are_for(fresh.machine, disk.list(PlanFileName::kFolder), disk, life, write);
-  }));
+void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life,
+                  std::function<void(Task)> await_leave, std::function<void(DiskId)> done) {
+  disk.read(kPath, 0, kMostBytes,
+            life.guard([&loop, &disk, &life, fresh, await_leave = std::move(await_leave),
+                        done = std::move(done)](const Buffer& file) {
+              const std::optional<FolderLabel> found = decode_label(file);
+              found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
+              FolderLabel label = found.value_or(fresh);
+              if (std::exchange(label.format, FolderLabel::kFormat) != FolderLabel::kFormat)
+                return await_leave([&disk, &life, label, done] { convert(disk, life, label, done); });
+              if (std::ranges::equal(file.view(), encode_label(label).view())) return done(label.disk);
+              const Task write = [&loop, &disk, &life, label, done] {
+                write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
+              };
+              found ? write() : check_plans_are_for(fresh.machine, disk.list(PlanFileName::kFolder), disk, life, write);
+            }));
 }
 
 }  // namespace tidelock

@@ -25,7 +25,8 @@ struct FolderLabel {
 std::optional<FolderLabel> decode_label(const Buffer& file);
 
 // Gives the disk's identity: the one in its label, or `fresh`'s if it had none. Throws Failure, later, if the folder is
-// not for `fresh.machine` to use.
-void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done);
+// not for `fresh.machine` to use. One of an earlier format keeps that until `await_leave` has called its task.
+void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life,
+                  std::function<void(Task)> await_leave, std::function<void(DiskId)> done);
 
 }  // namespace tidelock

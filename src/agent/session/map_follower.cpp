@@ -2,9 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/pause.hpp"
+
 namespace tidelock {
 
+// A process that has served gives way to another, which may be of the next release.
+void MapFollower::check_may_serve(const ClusterRecord& record) const {
+  if (const std::string reason = why_barred(record, wire_version_); !reason.empty())
+    throw Failure("this agent ends, and should be started again: " + reason);
+}
+
 void MapFollower::adopt(StoredMap map, Buffer encoded) {
+  check_may_serve(map);
   const bool afresh = !map.history.includes(map_.history.now());
   if (!afresh && map.sequence() == map_.sequence()) return void(map_.revision = map.revision);
   if (map_.phase == Phase::normal && (afresh || map.phase != Phase::normal))
@@ -40,8 +49,14 @@ void MapFollower::refresh(std::function<void(bool)> done) {
   constexpr Duration kLongestShared = 200ms;
   waiting_.push_back(std::move(done));
   if (waiting_.size() > 1 && loop_.now() - called_at_ < kLongestShared) return;
+  load();
+}
+
+void MapFollower::load() {
   called_at_ = loop_.now();
   etcd_.load(map_, [this, asked_at = map_.history.now(), began = called_at_](std::optional<StoredMap> found) {
+    if (found && map_.sequence() == 0 && !why_barred(*found, wire_version_).empty())
+      return keep_vigil([this] { load(); });
     const auto waiting = std::exchange(waiting_, {});
     if (found) read_at_ = std::max(read_at_, began);
     if (found) weigh(*found, asked_at);
@@ -52,6 +67,7 @@ void MapFollower::refresh(std::function<void(bool)> done) {
 void MapFollower::weigh(StoredMap found, Position asked_at) {
   const Position mine = map_.history.now();
   if (mine != asked_at && !found.history.includes(mine)) return;  // The answer may merely have been overtaken.
+  check_may_serve(found);
   const bool is_news = found.history.now() != mine || mine.sequence == 0;
   const bool lost = (is_news && (disk_knows_more(found) || is_past(found))) || found.damaged;
   // If it went on with its term from an earlier point, one position would name two maps.
@@ -81,6 +97,7 @@ void MapFollower::take_over(Task done) {
 
 void MapFollower::write_as_coordinator(const StoredMap& base, Proposal next, Task done) {
   next.coordinator = self_;
+  next.wire_version = wire_version_;
   next.history.begin_term(loop_.random());
   etcd_.commit(base, std::move(next),
                [this, before = map_.history.now(), done](std::optional<StoredMap> map, const auto&) {

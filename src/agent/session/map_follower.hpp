@@ -11,7 +11,9 @@ namespace tidelock {
 
 class MapFollower final : public MapHolder {
  public:
-  MapFollower(Loop& loop, Store& store, const Machine& self) : loop_(loop), etcd_(store), self_(self) {}
+  // Once it has had a map, its loop throws Failure at one that bars this wire: see cluster/pause.hpp.
+  MapFollower(Loop& loop, Store& store, const Machine& self, std::uint8_t wire_version)
+      : loop_(loop), etcd_(store), self_(self), wire_version_(wire_version) {}
 
   const StoredMap& map() const override { return map_; }
   const Buffer& encoded() const override { return encoded_; }
@@ -28,11 +30,14 @@ class MapFollower final : public MapHolder {
 
   std::function<bool(const ClusterRecord&)> disk_knows_more;  // Throws Failure if the disk is another cluster's.
   std::function<ClusterId()> young_cluster_on_disk;
+  std::function<void(Task then)> keep_vigil;  // Before it has had a map. Every refresh waits for that.
   // With `afresh`, the map does not follow from the last, and nothing that was built on that may stay.
   std::function<void(bool afresh)> on_change;
   Time read_at() const override { return read_at_; }
 
  private:
+  void load();
+  void check_may_serve(const ClusterRecord& record) const;
   bool is_past(const ClusterRecord& other) const;
   void weigh(StoredMap found, Position asked_at);
   void suspend(const StoredMap& found);
@@ -44,6 +49,7 @@ class MapFollower final : public MapHolder {
   Time read_at_ = -kNever;
   Time called_at_{};
   const Machine& self_;
+  std::uint8_t wire_version_;
   StoredMap map_;
   Buffer encoded_;
   std::vector<std::function<void(bool)>> waiting_;  // For the refresh that is under way.

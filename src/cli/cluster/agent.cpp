@@ -15,6 +15,7 @@
 #include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/signed_store.hpp"
 #include "linux/host/linux_host.hpp"
+#include "linux/network/handshake.hpp"
 #include "linux/network/listener.hpp"
 #include "linux/os/cores.hpp"
 #include "linux/os/freed_memory.hpp"
@@ -40,6 +41,7 @@ struct Options {
   bool no_pinning = false;
   bool no_encrypt = false;
   bool no_receivers = false;
+  bool any_wire = false;
   std::string hold_trims;
 };
 
@@ -120,14 +122,16 @@ int serve(const Options& options) {
                .host = this_host(),
                .rack = options.rack,
                .processor = std::string(name_of(this_processor())),
-               .holds_trims = holds_trims});
+               .holds_trims = holds_trims,
+               .wire_version = options.any_wire ? std::uint8_t{0} : wire_version()});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(),
                               {options.name, disk.free_bytes(), agent.latencies(), agent.coordinator_lacks_store()});
   });
   loop.after(3s, [&] {
-    if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
+    if (agent.map().sequence() == 0 && !agent.is_barred())
+      spdlog::error("cannot reach {}; still trying", store.last_error());
   });
   int ticks_as_a_twin = 0;  // A predecessor that has died is marked as down within one.
   const Ticker twins(loop, 5s, [&] {
@@ -173,6 +177,10 @@ Action define(CLI::App& app) {
   // since --retain then frees nothing. Commands that start a folder's cluster turn it on. See
   // journal/bugs/746-pin-trims-its-span.md.
   app.add_option("--hold-trims-while", options->hold_trims)->group("");
+  // Leaves the wire out of the cluster's record, so that another release needs no `pause --undo`; there is no speed to
+  // measure. Off, since one machine that was upgraded early could then lock the rest out. `run` turns it on, as it
+  // starts all its agents itself. See journal/observatory/a-pause-for-an-upgrade.md.
+  app.add_flag("--any-wire", options->any_wire)->group("");
   // Keeps the coordinator's work, 0.22 cores among 600 agents, apart from the frames; what that gains was not measured.
   // Off, since it takes a whole machine. Turn it on for one or two among hundreds. See
   // journal/clients/six-hundred-machines.md.

@@ -57,6 +57,7 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
     : loop_(loop),
       graph_(std::move(graph)),
       is_from_plugin_(logs_from_plugins(*graph_)),
+      expiry_(expiry_of(*graph_, kForever)),
       progress_(std::move(progress)),
       links_(std::move(links)),
       cuts_(loop, graph_),
@@ -88,6 +89,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
       !reason.empty() && !plan.ended()) {
     plan.fail(std::move(reason));
   }
+  if (has_outlasted_its_graph(plan)) plan.fail(expiry_->warning);
   links_.update(plan, reports, links);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, ties.read_by_guests, progress_);
   recall_saved(plan, reports, progress_);
@@ -160,8 +162,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
     give_up_forced(plan.logs[log], log);
     if (lacks_evidence && plan.logs[log].tail.state != TailState::open && needs_evidence(plan, plan.logs[log]))
       continue;
-    const bool is_closed =
-        (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
+    const bool is_closed = ties.closes_logs || (plan.unproven && plan.logs[log].owed_end == 0) ||
+                           (ties.closes_feeds && graph_->is_feed(log));
     logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
   }
   for (const LogId feed : ties.stale_feeds) logs.renew(feed);
@@ -186,6 +188,15 @@ bool RunSteering::awaits_guests(const Plan& plan, const RunReports& reports, con
   if (!ties.awaits_guests) return awaits_guests_since_.reset(), false;
   if (!awaits_guests_since_ && all_evidence_is_in(plan, reports)) awaits_guests_since_ = loop_.now();
   return awaits_guests_since_ && loop_.now() - *awaits_guests_since_ < kGuestPatience;
+}
+
+// All that it could make from here on is flags.
+bool RunSteering::has_outlasted_its_graph(const Plan& plan) const {
+  if (!expiry_ || plan.state != RunState::running || !plan.options.is_original()) return false;
+  for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
+    if (progress_.committed(log) < expiry_->round) return false;
+  }
+  return !graph_->outputs.empty() && plan.options.rounds > expiry_->round;
 }
 
 bool RunSteering::has_input(const Plan& plan, const Ties& ties) const {

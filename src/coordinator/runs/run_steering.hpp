@@ -16,6 +16,7 @@
 #include "coordinator/nodes/shortages.hpp"
 #include "coordinator/nodes/suspects.hpp"
 #include "coordinator/runs/schedule.hpp"
+#include "graph/expiry.hpp"
 
 namespace tidelock {
 
@@ -23,6 +24,7 @@ namespace tidelock {
 struct Ties {
   RoundSet held;              // Its rounds that pins and re-runs need.
   bool closes_feeds = false;  // A disk has come back with more of them, or with a fork of a guest's host.
+  bool closes_logs = false;   // For a pause.
   bool may_trim = true;
   bool is_out_of_room = false;  // Its feeds are about to wait.
   std::string lack_of_room;     // Why it may not start yet.
@@ -102,6 +104,7 @@ class RunSteering {
   bool finished(const Plan& plan);
   void note_flagged(Plan& plan);
   bool awaits_guests(const Plan& plan, const RunReports& reports, const Ties& ties);
+  bool has_outlasted_its_graph(const Plan& plan) const;
   bool has_input(const Plan& plan, const Ties& ties) const;
   std::string why_it_has_no_start(const Plan& plan, const RunReports& reports, const Ties& ties) const;
   void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
@@ -109,6 +112,7 @@ class RunSteering {
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   std::vector<bool> is_from_plugin_;  // By log.
+  std::optional<Expiry> expiry_;
   Progress progress_;
   LinkCounts links_;
   CutKeeper cuts_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/live_run.hpp"
+#include "cluster/pause.hpp"
 #include "cluster/pulse.hpp"
 #include "coordinator/runs/run_requests.hpp"
 #include "core/codec.hpp"
@@ -225,6 +226,8 @@ void ClientSession::check_version() {
 
 Status ClientSession::ask(Request request, Duration timeout) {
   await_store(std::min<Duration>(timeout, 10s));
+  // A command that is under way waits, as it does through any outage.
+  if (!was_answered_ && view_.cluster().phase == Phase::paused) throw Failure(kIsPaused);
   const bool is_order = request.is_an_order_for_a_run();
   const Ticker folder_watch(loop_, kFolderCheckPeriod, [this] { check_folder_is_served(); });
   if (request.run != 0 || (!is_order && request.verb != Verb::status)) return call(request, timeout);
@@ -300,6 +303,7 @@ Answer ClientSession::await_answer(const Request& request, Duration timeout) {
   };
   run_until([&] { return answer || is_refused(); }, timeout);
   was_answered_ |= answer.has_value();
+  if (!answer && view_.cluster().phase == Phase::paused) throw Failure(kIsPaused);
   if (!answer && request.verb == Verb::recover && pending.last_error().empty()) {
     const auto up = std::ranges::count(load_map().machines, true, &Machine::up);
     throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",

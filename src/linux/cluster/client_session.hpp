@@ -21,6 +21,7 @@ class ClientSession {
 
   EventLoop& loop() { return loop_; }
   ClusterView& view() { return view_; }
+  Store& store() { return store_; }
   ClientSession& of_host();  // The chosen run must be a guest.
 
   // Runs the loop until `done`, which is asked every few milliseconds. False if the time ran out.

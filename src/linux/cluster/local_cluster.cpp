@@ -218,7 +218,7 @@ void LocalCluster::start_agent(const std::string& name) {
                            options_.dir / name, "--listen", "127.0.0.1:0"});
   std::error_code ignored;
   const std::uintmax_t spare = std::min(kEtcdRoom, space(options_.dir, ignored).capacity / 8);
-  argv.insert(argv.end(), {"--spare-bytes", std::to_string(spare), "--no-receivers"});
+  argv.insert(argv.end(), {"--spare-bytes", std::to_string(spare), "--no-receivers", "--any-wire"});
   if (options_.hold_trims) argv.insert(argv.end(), {"--hold-trims-while", sockets_ / kNoTrimsMark});
   if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
   start_service(name, {.argv = std::move(argv)});

@@ -55,9 +55,10 @@ Revision to_revision(const json& field) {
 std::string full_key(const std::string& key) { return to_base64(std::string(kKeyPrefix) + key); }
 
 // The first key beyond all that start so.
-std::string end_of(std::string prefix) {
-  ++prefix.back();
-  return full_key(prefix);
+std::string end_of(const std::string& prefix) {
+  std::string end = std::string(kKeyPrefix) + prefix;
+  ++end.back();
+  return to_base64(end);
 }
 
 json operation(const Change& change) {

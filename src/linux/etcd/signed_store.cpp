@@ -1,45 +1,21 @@
 #include "linux/etcd/signed_store.hpp"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <cstring>
-
 #include "cluster/records.hpp"
+#include "linux/etcd/envelope.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr std::int64_t kDeepest = 32;  // How many bad writes over the cluster's record are looked under.
 
-// Stands before each value.
-struct Envelope {
-  std::array<char, 8> magic{'t', 'i', 'd', 'e', 'l', 'o', 'c', 'k'};
-  std::uint8_t format = 1;
-  Signature signature{};
-};
-static_assert(sizeof(Envelope) <= EtcdStore::kSpareBytes);
-
-std::optional<Envelope> envelope_of(const Buffer& stored) {
-  Envelope envelope;
-  if (stored.size() < sizeof envelope) return std::nullopt;
-  std::memcpy(&envelope, stored.data(), sizeof envelope);
-  return envelope.magic == Envelope{}.magic ? std::optional(envelope) : std::nullopt;
-}
-
-// The first writer cannot know at which revision the key will be created.
-std::string purpose_of(const std::string& key, EtcdStore::Slot slot) {
-  return fmt::format("etcd {} {} {}", slot.writes > 1 ? slot.created : kAbsent, slot.writes, key);
-}
-
-std::string why_unsound(const Buffer& stored) {
-  const auto envelope = envelope_of(stored);
-  if (!envelope) return "the cluster's record in etcd has been overwritten by something that is not tidelock";
-  if (envelope->format == Envelope{}.format) {
-    return "wrong key: the cluster's record in etcd is not signed with it; use the cluster's key file";
+bool is_paused(const Buffer& record) {
+  try {
+    return decode_record(record).phase == Phase::paused;
+  } catch (const Malformed&) {
+    return false;
   }
-  return fmt::format("the values in etcd have format {}, and this tidelock reads {}; use one version everywhere",
-                     envelope->format, Envelope{}.format);
 }
 
 }  // namespace
@@ -47,38 +23,28 @@ std::string why_unsound(const Buffer& stored) {
 SignedStore::SignedStore(Loop& loop, EtcdAccess access, const ClusterKey& key)
     : etcd_(loop, std::move(access)), key_(key) {}
 
-Buffer SignedStore::wrap(const std::string& key, Slot slot, const Buffer& value) const {
-  const Envelope envelope{.signature = key_.certify(purpose_of(key, slot), value.view())};
-  return Buffer::join(Buffers{Buffer::copy_of(std::as_bytes(std::span(&envelope, 1))), value});
-}
-
-std::optional<Buffer> SignedStore::unwrap(const std::string& key, Slot slot, const Buffer& stored) const {
-  const auto envelope = envelope_of(stored);
-  if (!envelope || envelope->format != Envelope{}.format) return std::nullopt;
-  const Buffer value = stored.slice(sizeof(Envelope));
-  return key_.is_certified(purpose_of(key, slot), value.view(), envelope->signature) ? std::optional(value)
-                                                                                     : std::nullopt;
-}
-
 void SignedStore::get(const std::string& key, Revision known, Found done) {
   etcd_.look_up(key, known, [=, this](const std::optional<Entry>& entry) {
     if (!entry) return done(std::nullopt);
     if (entry->revision == known || entry->revision == kAbsent) return done(Stored{entry->revision});
     if (key == kClusterKey) return dig(*entry, *entry, done);
-    const auto value = unwrap(key, {}, entry->value);
+    const auto value = unwrap(key_, key, {}, entry->value);
     done(value ? Stored{entry->revision, *value} : Stored{});
   });
 }
 
 // Looks for the record at `entry`, and then further under `top`, which is what etcd has now.
 void SignedStore::dig(const Entry& top, const Entry& entry, const Found& done) {
-  if (const auto root = unwrap(kClusterKey, entry.slot, entry.value))
-    return trust(top, *root, entry.slot != top.slot, done);
+  if (const auto root = unwrap(key_, kClusterKey, entry.slot, entry.value)) {
+    const bool was_buried = entry.slot != top.slot;
+    if (was_buried && is_paused(*root)) return give_up(why_unsound(key_, top), done);  // The key has been changed.
+    return trust(top, *root, was_buried, done);
+  }
   if (entry.slot.writes <= std::max<std::int64_t>(1, top.slot.writes - kDeepest))
-    return give_up(why_unsound(top.value), done);
+    return give_up(why_unsound(key_, top), done);
   etcd_.look_back(
       kClusterKey, entry.revision - 1, [=, this, writes = entry.slot.writes](const std::optional<Entry>& older) {
-        older && older->slot.writes == writes - 1 ? dig(top, *older, done) : give_up(why_unsound(top.value), done);
+        older && older->slot.writes == writes - 1 ? dig(top, *older, done) : give_up(why_unsound(key_, top), done);
       });
 }
 
@@ -104,7 +70,7 @@ void SignedStore::scan(const Scan& scan, std::function<void(std::optional<Page>)
   etcd_.scan(scan, [this, done = std::move(done)](std::optional<Page> page) {
     if (!page) return done(std::nullopt);
     for (const auto& [key, stored] : std::exchange(page->values, {})) {
-      if (const auto value = is_named_by_hash(key) ? stored : unwrap(key, {}, stored)) page->values[key] = *value;
+      if (const auto value = is_named_by_hash(key) ? stored : unwrap(key_, key, {}, stored)) page->values[key] = *value;
     }
     done(std::move(page));
   });
@@ -114,9 +80,10 @@ void SignedStore::commit(const std::string& key, Buffer value, Revision expected
                          Written done) {
   for (Change& change : also) {
     if (change.kind != Change::Kind::put || is_named_by_hash(change.key)) continue;
-    change.value = wrap(change.key, {}, change.value);
+    change.value = wrap(key_, change.key, {}, change.value);
   }
-  if (key != kClusterKey) return etcd_.commit(key, wrap(key, {}, value), expected, std::move(also), std::move(done));
+  if (key != kClusterKey)
+    return etcd_.commit(key, wrap(key_, key, {}, value), expected, std::move(also), std::move(done));
   TL_ASSERT(expected != kAnyRevision);
   if (expected == kAbsent || expected == revision_) {
     return put_root(value, expected, expected == kAbsent ? Slot{} : slot_, std::move(also), done);
@@ -139,7 +106,7 @@ void SignedStore::put_root(const Buffer& root, Revision expected, Slot present, 
     }
     done(result, revision);
   };
-  etcd_.commit(kClusterKey, wrap(kClusterKey, next, root), expected, std::move(also), note);
+  etcd_.commit(kClusterKey, wrap(key_, kClusterKey, next, root), expected, std::move(also), note);
 }
 
 }  // namespace tidelock

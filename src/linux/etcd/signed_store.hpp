@@ -5,6 +5,7 @@
 // So that record is also signed with its slot: the count of writes to its key, which etcd keeps and no writer can set.
 // In any later slot it is as worthless as noise, even to a process that has only just started. That also makes repair
 // safe: the latest sound value in etcd's history is the true one, and whoever finds it buried may write it again.
+// But not that of a paused cluster, since a change of key buries it on purpose (key_change.hpp).
 #pragma once
 
 #include "linux/etcd/etcd_store.hpp"
@@ -31,8 +32,6 @@ class SignedStore final : public Store {
   using Slot = EtcdStore::Slot;
   using Found = std::function<void(std::optional<Stored>)>;
 
-  Buffer wrap(const std::string& key, Slot slot, const Buffer& value) const;
-  std::optional<Buffer> unwrap(const std::string& key, Slot slot, const Buffer& stored) const;
   void dig(const Entry& top, const Entry& entry, const Found& done);
   void trust(const Entry& top, const Buffer& root, bool was_buried, const Found& done);
   void give_up(std::string reason, const Found& done);

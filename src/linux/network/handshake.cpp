@@ -10,7 +10,18 @@ constexpr const char* kPlainVariable = "TIDELOCK_NO_ENCRYPT";
 
 bool is_plain_agent = false;
 
+constexpr std::uint8_t kWireVersion = 14;
+
+// The number stands once in the program's file, behind a label. So a test can make a release of another wire from it.
+struct WireMark {
+  std::array<char, 16> label{"tidelock wire: "};
+  std::uint8_t version = kWireVersion;
+};
+constinit const volatile WireMark kWireMark;
+
 }  // namespace
+
+std::uint8_t wire_version() { return kWireMark.version; }
 
 void allow_plain_peers(bool allow) {
   is_plain_agent = allow;
@@ -59,12 +70,12 @@ void check_encrypts(const Challenge& challenge) {
 
 Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret) {
   well_formed(challenge.preamble.magic == Preamble{}.magic, "the peer is not a Tidelock agent");
-  if (challenge.preamble.version != kWireVersion) {
+  if (challenge.preamble.version != wire_version()) {
     throw Rejected(
         Rejection::wrong_version,
         fmt::format(
             "wire version mismatch: the peer speaks version {} and this program {}; install one release everywhere",
-            challenge.preamble.version, kWireVersion));
+            challenge.preamble.version, wire_version()));
   }
   Response response{.lane = lane,
                     .may_write = key.may_write(),

@@ -18,8 +18,9 @@
 
 namespace tidelock {
 
-inline constexpr std::uint8_t kWireVersion = 14;
 inline constexpr std::size_t kLaneCount = static_cast<std::size_t>(Lane::shared_log) + 1;
+
+std::uint8_t wire_version();
 
 struct Rejected : Malformed {
   Rejected(Rejection why, const std::string& reason) : Malformed(reason), why(why) {}
@@ -38,7 +39,7 @@ inline constexpr Duration kTimeout = 5s;
 // Starts the first record in each direction, in every version.
 struct Preamble {
   std::array<char, 8> magic{'T', 'I', 'D', 'E', 'L', 'O', 'C', 'K'};
-  std::uint8_t version = kWireVersion;
+  std::uint8_t version = wire_version();
   bool operator==(const Preamble&) const = default;
 };
 

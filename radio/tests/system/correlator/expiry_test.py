@@ -1,5 +1,6 @@
 """A run that would outlast its delay model is refused. One with no end that loses nothing by it says so when it is
-submitted, and again before the model ends."""
+submitted, and again before the model ends. There it fails, and so does a guest."""
+# Bug: 2721
 # Cores: 1
 import re
 import unittest
@@ -52,6 +53,21 @@ class Expiry(Scratch):
                                    "--days=1", "--start=2027-01-01T00:00", "--channels=8", "--bandwidth=64e3"))
         refused("--retain", 1000)
         said("real", "--retain", 1000, "--rounds", day)
+
+    def test_a_guest_with_no_end_fails_where_its_model_ends(self):
+        array = "--inputs", 2, "--channels", 8, "--bandwidth", 64000
+        self.design(*array, "--integration", 8, "--days", 1)
+        guest = self.folder / "guest.toml"
+        guest.write_text(re.sub(r"expires = \d+", "expires = 1000", self.graph.read_text()))
+        run = self.start("--rate", "max", "--name", "sky")
+        tidelock("submit", guest, "--dir", run.dir, "--name", "guest", "--feeds-of", "sky")
+        for name in "ant0", "ant1":
+            tidelock("feed", "--dir", run.dir, "--run", "sky", name, input=bytes(256 * 3000))
+        followed = attempt("read", "--dir", run.dir, "--run", "guest", "visibilities", "--follow")
+        self.assertEqual(followed.returncode, 1)
+        self.assertIn(f"{WARNING} 1000", followed.stderr)
+        tidelock("read", "--dir", run.dir, "--run", "guest", "visibilities", "--to", 1000)
+        tidelock("read", "--dir", run.dir, "--run", "sky", "visibilities", "--follow", "--to", 2000)
 
 
 if __name__ == "__main__":
