@@ -48,16 +48,19 @@ struct RunOptions {
   bool fixed_heads = false;  // Senders do not draw them.
   std::optional<Guest> guest;
   std::optional<std::uint32_t> bridge_s;  // For how long its receivers have room to wait, unless the cluster chooses.
-  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads, guest, bridge_s)
+  Round from = 0;  // Of a recording that follows another: its first round. No submission changes it later.
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads, guest, bridge_s,
+            from)
   bool operator==(const RunOptions&) const = default;
 
   // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
   bool is_original() const { return !replay && !rerun; }
   // See graph/late_start.hpp.
   Round begins() const { return rerun ? rerun->begins : late_start().begins; }
-  // Of a guest, or of the import of one.
+  // Of a guest, the import of one, or a recording that follows another.
   LateStart late_start() const {
-    return guest ? LateStart{guest->cut(), guest->begins(), guest->from} : replay ? replay->late : LateStart{};
+    if (guest) return {guest->cut(), guest->begins(), guest->from};
+    return replay ? replay->late : LateStart{from, from, from};
   }
   Round first_round() const { return rerun ? rerun->span.first : late_start().from; }  // No output has an earlier one.
   // The runs whose logs it reads. A borrowed log is that of the first which has one of its own like it.
