@@ -50,7 +50,8 @@ std::vector<OldSpool> find_spools(const fs::path& machine_folder) {
     }
   }
   // After a crash, an earlier command must not be left to pass for the last.
-  std::ranges::stable_partition(found, [](const OldSpool& spool) { return spool.bookmark.wanted.empty(); });
+  std::stable_partition(found.begin(), found.end(),
+                        [](const OldSpool& spool) { return spool.bookmark.wanted.empty(); });
   return found;
 }
 

@@ -130,7 +130,7 @@ void StreamReader::read(ByteSpan span, std::function<void(std::vector<SampleSpan
     elsewhere.add(shelf_->bytes());
     if (misses_ == listed_misses_) wanted = wanted.within(elsewhere);
   }
-  if (!wanted.empty()) return read_shelf(std::make_shared<Reading>(wanted, std::move(found), std::move(done)));
+  if (!wanted.empty()) return read_shelf(std::make_shared<Reading>(Reading{wanted, std::move(found), std::move(done)}));
   loop_.post([found = std::move(found), done = std::move(done)]() mutable { done(std::move(found)); });
 }
 
