@@ -932,6 +932,11 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2515: A beam that lost 13% got only a warning](bugs/2515-far-beam-is-only-warned-of.md)
 - [2546: `dump` refused channels of 195.3125, 390.625 and 781.25 kHz](bugs/2546-dump-refuses-common-rates.md)
 - [2547: A short dump stated no sample rate](bugs/2547-short-dump-states-no-rate.md)
+- [2660: A machine denied samples that were on their way to its disk](bugs/2660-a-stale-listing-denies-samples.md)
+- [2661: A stream that was opened again while it was being removed lost its ring](bugs/2661-a-reopened-stream-loses-its-ring.md)
+- [2662: An agent with an old spool did not start on a full disk](bugs/2662-a-full-disk-stops-the-upgrade-of-spools.md)
+- [2663: A damaged piece was skipped without a word, and an unreadable shelf held up live samples](bugs/2663-a-damaged-piece-is-skipped-silently.md)
+- [2664: One part's failure stopped the others, and the room to leave was stale after a boot](bugs/2664-a-failing-shelver-stops-the-receiver.md)
 - [270: a follower ended short just after etcd was put back](bugs/270-follower-ends-short.md)
 - [2700: A receiver that a user started flagged what another held](bugs/2700-a-receiver-flags-what-another-holds.md)
 - [2701: SIGTERM dropped packets that had been heard](bugs/2701-sigterm-drops-waiting-packets.md)
