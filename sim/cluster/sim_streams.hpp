@@ -40,7 +40,8 @@ class SimStreams final : public Streams {
   void mark(StreamId stream, const Bookmark& bookmark) override;
   void unmark(StreamId stream, RunId run, LogId feed) override;
   std::vector<Bookmark> bookmarks(StreamId stream) override;
-  void leave_room(std::uint64_t /*bytes*/) override {}
+  void leave_room(std::uint64_t bytes) override { room_to_leave_ = bytes; }
+  std::uint64_t room_to_leave() const { return room_to_leave_; }
 
  private:
   using User = std::pair<RunId, LogId>;
@@ -74,6 +75,7 @@ class SimStreams final : public Streams {
   std::uint64_t power_cuts_ = 0;
   Time frozen_until_{};
   Time synced_at_{};
+  std::uint64_t room_to_leave_ = 0;
   std::uint64_t bytes_read_ = 0;
 };
 

@@ -72,7 +72,8 @@ struct RoomToLeave {
   std::uint64_t by_last_copies = 0;
   std::uint64_t by_checkpoints = 0;
   std::uint64_t by_records = 0;
-  TL_FIELDS(by_repairs, by_last_copies, by_checkpoints, by_records)
+  std::uint64_t by_receivers = 0;
+  TL_FIELDS(by_repairs, by_last_copies, by_checkpoints, by_records, by_receivers)
 };
 
 struct RunDirective {

@@ -172,7 +172,7 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
 
 void Receivers::obey(const RunDirective& directive) {
   if (!feeds_.empty() && directive.room_to_leave && is_logging(plan_.state))
-    streams_->leave_room(directive.room_to_leave->by_repairs);
+    streams_->leave_room(directive.room_to_leave->by_receivers);
   for (auto& [id, feed] : feeds_) {
     if (!feed.collector) continue;
     const auto limit = directive.feed_limits.find(id);

@@ -41,6 +41,12 @@ void await_drained(ClientSession& session, const std::string& name, Status statu
       throw Failure(fmt::format("somebody has put {} back in service", name));
     }
     if (machine->needed_for.empty() && machine->is_released) return;
+    if (machine->may_have_lost_rounds && machine->needed_log.empty()) {
+      throw Failure(fmt::format(
+          "{0} stays drained, but cannot be released: it has {1}, which no log has. It can be switched off only if its "
+          "disk is kept. To release it, log them to a new run if they are wanted, and delete that run",
+          name, machine->needed_for));
+    }
     if (session.loop().now() >= tell_at && !machine->needed_for.empty()) {
       fmt::print(stderr, "{} is still needed for {}\n", name, machine->needed_for);
       tell_at = session.loop().now() + 10s;

@@ -149,6 +149,10 @@ Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReport
     if (!log.is_feed) continue;
     const double most_free = account.room_in_place_of(member.machine, log);
     fit.beside_its_graph = std::min(fit.beside_its_graph, room.rounds_within(most_free));
+    if (const double waiting = account.left_for_waiting(member.machine); waiting > 0) {
+      const double rounds = (static_cast<double>(*free_bytes) - waiting) / room.all_bytes;
+      fit.beside_its_graph = std::min(fit.beside_its_graph, rounds);
+    }
     fit.gives_way |= most_free < kFileBytes && room.of_others.spare_bytes > std::max(kFileBytes, room.unread_bytes);
   }
   return fit;

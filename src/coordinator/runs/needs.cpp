@@ -20,6 +20,7 @@ class Lister {
 
   void list_logs(const Progress& progress);
   void list_samples(const RunSteering& run);
+  void list_kept_samples();
   void list_checkpoints(const RunSteering& run);
   void list_records(const RunSteering& run);
   void list_nodes();
@@ -94,6 +95,27 @@ void Lister::list_samples(const RunSteering& run) {
         need.relies_on.add(id);
       if (has_some && is_late) need.finding = Finding::lacking;
     }
+    list_.needs.push_back(std::move(need));
+  }
+}
+
+// A machine is unlisted once the log has passed its samples, and only then finds out which of them the log lacks.
+void Lister::list_kept_samples() {
+  if (plan_.options.sources.empty()) return;
+  std::map<LogId, Need> kept;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    if (reports_.latest(id) == nullptr) continue;
+    for (const ReceiverReport& report : reports_.latest(id)->receivers) {
+      const bool is_comparing = report.unlogged_bytes == 0 && !plan_.listing(report.feed, id);
+      if (report.kept_bytes == 0 && !is_comparing) continue;
+      kept[report.feed].relies_on.add(id);
+      if (report.kept_bytes > 0) kept[report.feed].may_have_lost_rounds.add(id);
+    }
+  }
+  for (auto& [feed, need] : kept) {
+    need.kind = Need::Kind::kept_samples;
+    need.finding = Finding::met;
+    need.name = plan_.logs[feed].title();
     list_.needs.push_back(std::move(need));
   }
 }
@@ -213,6 +235,7 @@ RunNeeds needs_of(const Plan& plan, const ClusterRecord& cluster, const RunRepor
     lister.list_records(*steering);
     lister.list_nodes();
     lister.list_plan();
+    lister.list_kept_samples();
   }
   return list;
 }
@@ -230,9 +253,12 @@ RunNeeds needs_of(const IndexEntry& entry, const ClusterRecord& cluster, bool is
 }
 
 std::optional<Reliance> first_reliance_on(MachineId machine, const std::vector<RunNeeds>& runs) {
-  for (const RunNeeds& run : runs) {
-    for (const Need& need : run.needs) {
-      if (need.relies_on.contains(machine)) return Reliance{run, need};
+  for (const bool is_kept : {false, true}) {
+    for (const RunNeeds& run : runs) {
+      for (const Need& need : run.needs) {
+        if (need.relies_on.contains(machine) && (need.kind == Need::Kind::kept_samples) == is_kept)
+          return Reliance{run, need};
+      }
     }
   }
   return std::nullopt;

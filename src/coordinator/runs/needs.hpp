@@ -23,6 +23,7 @@ struct Need {
   enum class Kind : std::uint8_t {
     log,             // The rounds that it keeps.
     samples,         // Of a feed, which its receivers have and its log lacks.
+    kept_samples,    // Those that its log has passed without them. Nothing copies them to another machine.
     start,           // Some checkpoint to go on from, now.
     checkpoint,      // One to resume from, or an old one to compute output again from.
     pin_checkpoint,  // The record that a pin starts from,
@@ -45,7 +46,7 @@ struct Need {
   std::string name;  // The log's title, or the pin's name.
   // Without it no data is lost, and there is only more to compute. A drain moves it, but does not wait for it.
   bool is_optional = false;
-  MachineSet may_have_lost_rounds;  // Of a log. No copying ever releases these.
+  MachineSet may_have_lost_rounds;  // Of a log, or its kept samples. No copying ever releases these.
 
   bool is_a_problem() const { return finding != Finding::met && !is_optional; }
 };
@@ -70,6 +71,7 @@ struct Reliance {
   const RunNeeds& run;
   const Need& need;
 };
+// Kept samples come last, so a machine that is needed for them is needed for nothing else.
 std::optional<Reliance> first_reliance_on(MachineId machine, const std::vector<RunNeeds>& runs);
 
 }  // namespace tidelock

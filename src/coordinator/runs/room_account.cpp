@@ -11,6 +11,7 @@ namespace {
 
 constexpr double kFileBytes = RoomAccount::kFileBytes;
 constexpr double kMarginBytes = 2 * kFileBytes;
+constexpr double kReceiversLeaveBytes = 256 * kMiB;  // Beyond what they are told to; see linux/streams/shelf.cpp.
 constexpr double kCopiesOfACheckpoint = 4;
 constexpr double kCheckpointsInARetention = 4;
 
@@ -44,9 +45,26 @@ struct Growth {
   double most_bytes = 0;    // and those that have yet to be trimmed.
   double soon_bytes = 0;    // In the next few seconds.
   double unread_bytes = 0;  // Of the input that is there already.
+  double held_bytes = 0;    // Of all that they have there.
+  double bridge_bytes = 0;  // What its receivers have yet to take of their room. The three above `unread_bytes` have it.
+  double waiting_bytes = 0;  // See RoomClaim.
 };
 
-std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool trims) {
+// The receivers' files are not trimmed, and take their room all through a wait.
+void add_bridge(Growth& growth, double bridge_bytes, const RunReport* report, double free_bytes) {
+  double taken_bytes = 0;
+  for (const ReceiverReport& each : report != nullptr ? std::span(report->receivers) : std::span<const ReceiverReport>())
+    taken_bytes += static_cast<double>(each.unlogged_bytes);
+  growth.bridge_bytes = std::floor(std::max(0.0, bridge_bytes - taken_bytes));
+  for (double Growth::*bytes : {&Growth::vital_bytes, &Growth::most_bytes, &Growth::soon_bytes})
+    growth.*bytes += growth.bridge_bytes;
+  // A bridge that is too long for the disk must not keep the logs off it.
+  const double half_bytes = (free_bytes + growth.held_bytes + taken_bytes) / 2;
+  const double whole_bytes = std::min(half_bytes, bridge_bytes + std::min(bridge_bytes, kReceiversLeaveBytes));
+  growth.waiting_bytes = std::floor(std::max(0.0, whole_bytes - taken_bytes));
+}
+
+std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, const RunReports& reports, bool trims) {
   std::vector<Growth> growths(plan.machines.size());
   const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : run.graph().rate;
   for (LogId id = 0; id < plan.logs.size(); ++id) {
@@ -65,10 +83,10 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
     const double soon = std::min(to_come, rate > 0 ? each * rate * RoomAccount::kTrimLagS : share);
     const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : std::max(share, each * rounds_between(0, end));
     for (const Holder& member : log.tail.ensemble.holders()) {
-      const double kept =
-          !trims ? to_come
-                 : each * static_cast<double>(plan.options.retain) - bytes_held(log, member, {first_in_a_file, end});
+      const double held = bytes_held(log, member, {first_in_a_file, end});
+      const double kept = !trims ? to_come : each * static_cast<double>(plan.options.retain) - held;
       Growth& growth = growths[member.machine];
+      growth.held_bytes += held;
       growth.kept_bytes += std::clamp(kept, 0.0, to_come);
       const double to_fill_a_file = std::min(kept + file_bytes, std::max(kept, 0.0) + in_an_hour);
       growth.vital_bytes += std::clamp(to_fill_a_file, 0.0, to_come);
@@ -78,12 +96,9 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, bool tri
         growth.unread_bytes += each * rounds_between(run.progress().furthest[run.graph().log(id).node], end);
     }
   }
-  // The receivers' files are not trimmed, and take their room all through a wait.
   const std::vector<double> bridges = bridge_bytes(plan, run.graph());
-  for (MachineId id = 0; id < growths.size(); ++id) {
-    for (double Growth::*bytes : {&Growth::vital_bytes, &Growth::most_bytes, &Growth::soon_bytes})
-      growths[id].*bytes += bridges[id];
-  }
+  for (MachineId id = 0; id < growths.size(); ++id)
+    add_bridge(growths[id], bridges[id], reports.latest(id), static_cast<double>(reports.free_bytes(id).value_or(0)));
   return growths;
 }
 
@@ -103,7 +118,7 @@ RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports&
   const double least_bytes = plan.options.retain != kForever ? kFileBytes / 2 : 0;
   const double checkpoints_bytes = trims ? checkpoints_to_come(plan, run) * checkpoint_bytes(plan, run.graph()) : 0;
   RoomClaims claims;
-  for (const Growth& growth : growth_of(plan, run, trims)) {
+  for (const Growth& growth : growth_of(plan, run, reports, trims)) {
     const auto free_bytes = static_cast<double>(reports.free_bytes(claims.size()).value_or(0));
     // The others write until just the claim is free, so a little more must not make it lapse.
     const bool has_fitted = claims.size() < before.size() && before[claims.size()].needed_bytes > 0;
@@ -124,7 +139,8 @@ RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports&
                       trims ? growth.unread_bytes : 0,
                       !fits       ? 0
                       : files_fit ? growth.vital_bytes
-                                  : growth.kept_bytes});
+                                  : growth.kept_bytes,
+                      fits ? growth.bridge_bytes : 0, growth.waiting_bytes});
   }
   return claims;
 }
@@ -137,6 +153,8 @@ void add_claims(RoomClaims& total, const RoomClaims& more, double times) {
     total[id].wanted_bytes += times * more[id].wanted_bytes;
     total[id].spare_bytes += times * more[id].spare_bytes;
     total[id].vital_bytes += times * more[id].vital_bytes;
+    total[id].bridge_bytes += times * more[id].bridge_bytes;
+    total[id].waiting_bytes += times * more[id].waiting_bytes;
   }
 }
 
@@ -157,14 +175,17 @@ RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports&
 double RoomAccount::left_for_others(MachineId id) const {
   if (plan_.options.guest) return others_[id].wanted_bytes + kFileBytes / 2;  // Its host may be resumed.
   if (!is_recording(plan_)) return others_[id].wanted_bytes;
-  const bool fits = all_[id].needed_bytes > others_[id].needed_bytes;
-  return fits ? 0 : others_[id].needed_bytes;
+  return fits(id) ? 0 : others_[id].needed_bytes;
 }
 
 // They stop short of the run's own checkpoint, without which nothing could be trimmed.
 double RoomAccount::left_by_logs(MachineId id) const {
   const double bytes = left_for_others(id);
   return bytes > 0 && plan_.options.guest ? bytes + std::max(kFileBytes / 2, checkpoint_bytes_) : bytes;
+}
+
+double RoomAccount::left_by_feeds(MachineId id) const {
+  return std::max({left_by_logs(id), earlier_[id].vital_bytes, fits(id) ? 0 : left_for_waiting(id)});
 }
 
 // They may borrow from earlier recordings as much as computing them will free of the input.
@@ -181,7 +202,8 @@ std::vector<RoomToLeave> RoomAccount::left_by_the_rest() const {
     rooms.push_back({.by_repairs = whole(all_[id].wanted_bytes),
                      .by_last_copies = whole(std::min(all_[id].needed_bytes, all_[id].vital_bytes + kMarginBytes)),
                      .by_checkpoints = whole(left_for_others(id)),
-                     .by_records = whole(by_logs > 0 ? by_logs + kFileBytes : all_[id].needed_bytes)});
+                     .by_records = whole(by_logs > 0 ? by_logs + kFileBytes : all_[id].needed_bytes),
+                     .by_receivers = whole(all_[id].needed_bytes - all_[id].bridge_bytes)});
   }
   return rooms;
 }
@@ -193,9 +215,10 @@ MachineSet RoomAccount::disks_to_go_round(const MachineSet& before) const {
   for (const LogLayout& log : plan_.logs) least_bytes += log.borrowed ? 0 : shares() * log.frame_bytes;
   MachineSet tight = MachineSet::where(plan_.machines.size(), [&](MachineId id) {
     const std::optional<std::uint64_t> free_bytes = reports_.free_bytes(id);
-    return free_bytes && left_by_feeds(id) > 0 &&
+    const double left_bytes = std::max(left_by_feeds(id), left_for_waiting(id));
+    return free_bytes && left_bytes > 0 &&
            static_cast<double>(*free_bytes) <
-               left_by_feeds(id) + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
+               left_bytes + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
   });
   const Seats others(reports_.racks(), [&](MachineId id) {
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && !tight.contains(id);

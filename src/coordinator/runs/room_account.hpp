@@ -5,6 +5,8 @@
 //   2. other recordings, failed ones among them, and the repair of a last copy;
 //   3. other repairs, guests, replays and imports.
 //
+// Samples that wait cannot be sent again, so a receiver leaves only what the logs of the first kind need.
+//
 // journal/recovery/one-account-of-room.md has the reasons.
 #pragma once
 
@@ -18,6 +20,8 @@ struct RoomClaim {
   double wanted_bytes = 0;  // That, and enough for the rest to go on for now.
   double spare_bytes = 0;   // Of input that is ahead of the graph, which will be freed with no more being sent.
   double vital_bytes = 0;   // The part of the first without which they would never end, or free any.
+  double bridge_bytes = 0;  // The part of the first that is for receivers.
+  double waiting_bytes = 0;  // What feeds leave free, so that samples can yet wait for as long as their runs say.
 };
 using RoomClaims = std::vector<RoomClaim>;  // By machine.
 
@@ -43,7 +47,10 @@ class RoomAccount {
   double file_bytes() const { return static_cast<double>(file_bytes_); }
   const RoomClaim& of_others(MachineId id) const { return others_[id]; }
   // What the run's logs must leave free there, and what its other writers must.
-  double left_by_feeds(MachineId id) const { return std::max(left_by_logs(id), earlier_[id].vital_bytes); }
+  double left_by_feeds(MachineId id) const;
+  // What a feed leaves for receivers, unless its graph is waiting for it. One that fits stops no sooner, or it might
+  // never reach the round at which it frees room.
+  double left_for_waiting(MachineId id) const { return all_[id].waiting_bytes; }
   double left_by_outputs(MachineId id) const;
   std::vector<RoomToLeave> left_by_the_rest() const;
   // Every open run may be given the same room, and the figure is a moment old. So each takes one of so many shares.
@@ -56,6 +63,7 @@ class RoomAccount {
   double room_in_place_of(MachineId member, const LogLayout& feed) const;
 
  private:
+  bool fits(MachineId id) const { return all_[id].needed_bytes > others_[id].needed_bytes; }
   double left_for_others(MachineId id) const;
   double left_by_logs(MachineId id) const;
   double room_on_each_of(std::size_t machines) const;

@@ -158,6 +158,7 @@ std::string subject_of(const Need& need) {
   switch (need.kind) {
     case Need::Kind::log: return need.name;
     case Need::Kind::samples: return "the samples of " + need.name;
+    case Need::Kind::kept_samples: return "the kept samples of " + need.name;
     case Need::Kind::start: return "the checkpoint that it starts from";
     case Need::Kind::checkpoint: return "a checkpoint";
     case Need::Kind::pin_checkpoint: return "the checkpoint of pin " + need.name;

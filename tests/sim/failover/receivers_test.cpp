@@ -184,6 +184,69 @@ TEST_F(Receiving, AMachineThatStaysAwayIsAwaitedOnceAndWhatItAloneHeardIsKept) {
   EXPECT_TRUE(std::ranges::any_of(status().logs[kFeed].receivers, names_them));
 }
 
+TEST_F(Receiving, ADrainDoesNotReleaseTheOnlyCopyOfKeptSamples) {
+  begin("abcdef");
+  SimMachine& away = twin();
+  const std::string name = away.computer().name();
+  const ByteSpan only_there = soon(200ms, 300ms);
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &away) lose(each, only_there);
+  }
+  away.computer().kill_all();
+  world.run_for(14s);
+  ASSERT_EQ(flagged().runs(), std::vector{only_there});
+  away.start();
+  world.run_for(1s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::drained}, 10s));
+  const MachineId id = cluster.map().find_machine(name);
+  for (const Time end = world.now() + 30s; world.now() < end; world.run_for(50ms))
+    ASSERT_NE(status().machines[id].needed_for, "");
+  EXPECT_THAT(status().machines[id].needed_for, testing::StartsWith("the kept samples of feed 'in0'"));
+  EXPECT_TRUE(status().machines[id].may_have_lost_rounds);
+
+  const RunId run = cluster.plan().run;
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  world.run_for(5s);
+  EXPECT_NE(status().machines[id].needed_for, "");
+  ASSERT_TRUE(cluster.ask({.verb = Verb::remove, .run = run}, 10s));
+  world.run_for(5s);
+  EXPECT_EQ(cluster.ask({.verb = Verb::list}, 10s)->machines[id].needed_for, "");
+}
+
+TEST_F(Receiving, AMachineWhoseSamplesAreAllLoggedIsReleased) {
+  begin("abcdef");
+  const std::string name = twin().computer().name();
+  ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::drained}, 10s));
+  world.run_for(15s);
+  EXPECT_EQ(status().machines[cluster.map().find_machine(name)].needed_for, "");
+  expect_whole();
+}
+
+TEST_F(Receiving, LogsThatFillTheDisksLeaveTheBridgeItsRoom) {
+  constexpr std::uint32_t kBridgeS = 30;
+  prepare("abc");
+  options.bridge_s = kBridgeS;
+  observe();
+  for (SimMachine& each : cluster.machines()) {
+    Drive& drive = each.computer().drive();
+    drive.set_capacity(drive.used_bytes() + 5 * kBridgeS * kBytesPerS);
+  }
+  ASSERT_TRUE(world.run_until([&] { return held_on(twin()).count() > 2 * kBytesPerS; }, world.now() + 300s));
+  for (const MachineId id : listeners()) {
+    const std::uint64_t room = machine(id).computer().drive().free_bytes() - machine(id).streams().room_to_leave();
+    EXPECT_GE(static_cast<std::int64_t>(room + held_on(machine(id)).count()), kBridgeS * kBytesPerS);
+  }
+}
+
+TEST_F(Receiving, ReceiversAreNotToldToLeaveTheirOwnRoom) {
+  prepare("abc");
+  options.bridge_s = 1'000'000;
+  options.retain = 10 * kRate;
+  observe();
+  EXPECT_GT(twin().streams().room_to_leave(), 0);
+  EXPECT_LT(twin().streams().room_to_leave(), *options.bridge_s * kBytesPerS / 10);
+}
+
 TEST_F(Receiving, NothingIsFilledFromAStreamThatDiffersInThatRound) {
   begin("abcd");
   world.fabric().tamper = [](Lane lane, Message& message) {
