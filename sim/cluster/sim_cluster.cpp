@@ -17,6 +17,7 @@ void SimMachine::start() {
   };
   streams_.serve(process);
   host_ = &process.emplace<SimHost>(process, workload_, &streams_);
+  host_->cores = config_.cores;
   config_.pid = static_cast<int>(process.id());
   view_ = &process.emplace<Agent>(process.loop(), process.network(), process.disk(), process.store(), *host_, config_);
 }

@@ -52,6 +52,12 @@ std::unique_ptr<SourceProcess> SimHost::start_source(const SourceJob& job) {
   return std::make_unique<SimSource>(agent_, workload_, job);
 }
 
+CoreTimes SimHost::core_times() {
+  const Duration elapsed = agent_.world().now() - std::exchange(timed_at_, agent_.world().now());
+  stolen_s_ += to_seconds(elapsed) * cores * (1 - 1 / agent_.computer().sickness.slowdown);
+  return {.cores = cores, .quota = cores, .stolen_s = stolen_s_};
+}
+
 void SimHost::start_relay(RelayJob job) {
   relay_thread_.post([this, job = std::move(job)] { relay_.start(job); });
 }

@@ -23,6 +23,10 @@ class SimHost final : public Host {
   Streams* streams() override { return streams_; }
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override { return workload_.history_budget_bytes; }
+  std::vector<Traffic> read_traffic() override { return agent_.world().fabric().read_traffic(agent_.computer()); }
+  CoreTimes core_times() override;
+
+  double cores = 0;  // A computer that is slowed down has some of them stolen.
 
  private:
   void require_memory() const;
@@ -34,6 +38,8 @@ class SimHost final : public Host {
   Process& relay_thread_;
   Relay& relay_;
   std::map<NodeId, Process*> nodes_;
+  Time timed_at_ = agent_.world().now();
+  double stolen_s_ = 0;
 };
 
 }  // namespace tidelock::sim

@@ -38,6 +38,10 @@ ConnectionPtr Fabric::dial(Process& from, const Address& address, Lane lane) {
   Socket& far = sockets_.emplace_back(world_, host == hosts_.end() ? from.computer() : *host->second, lane);
   maybe_open_.insert(maybe_open_.end(), {&near, &far});
   ConnectionPtr connection = near.connect(from, far, address);
+  if (near.leaves_its_computer()) {
+    outward_[&from.computer()].push_back(&near);
+    outward_[host->second].push_back(&far);
+  }
   if (!from.alive()) near.close("killed");
   return connection;
 }
@@ -50,6 +54,15 @@ const Fabric::Listener* Fabric::listener(const Address& address, Lane lane) cons
 const std::vector<Socket*>& Fabric::open_sockets() {
   std::erase_if(maybe_open_, [](const Socket* socket) { return socket->closed(); });
   return maybe_open_;
+}
+
+std::vector<Traffic> Fabric::read_traffic(const Computer& computer) {
+  std::vector<Traffic> connections;
+  std::vector<Socket*>& sockets = outward_[&computer];
+  connections.reserve(sockets.size());
+  for (Socket* socket : sockets) connections.push_back(socket->read_traffic());
+  std::erase_if(sockets, [](const Socket* socket) { return socket->closed(); });
+  return connections;
 }
 
 void Fabric::drop(const Process& process) {

@@ -26,6 +26,7 @@ class Fabric {
   void deafen(const Computer& computer);
   bool may_open(const Computer& from, const Computer& to) const;
   void reset_random_connection();
+  std::vector<Traffic> read_traffic(const Computer& computer);
 
   // For fuzzers: may change a message as it arrives, as only a faulty peer could.
   std::function<void(Lane, Message&)> tamper;
@@ -61,6 +62,7 @@ class Fabric {
   std::set<std::size_t> deaf_;
   std::deque<Socket> sockets_;  // Kept to the end, so that events can point at them and need no allocation.
   std::vector<Socket*> maybe_open_;
+  std::map<const Computer*, std::vector<Socket*>> outward_;  // Those that lead to other computers.
   std::map<std::pair<Address, Lane>, Listener> listeners_;
 };
 

@@ -123,8 +123,13 @@ void ProcessDisk::start(const std::string& path, std::uint64_t offset, const Buf
   if (!process_.alive()) return;
   Drive::Name& name = drive_.names_[path];
   if (!name.file) drive_.point(name, std::make_shared<Drive::File>());
+  written_.given_bytes += Buffer::total_size(bytes);
+  auto counted = [this, size = Buffer::total_size(bytes), done = std::move(done)](DiskResult result) {
+    written_.done_bytes += size;
+    done(result);
+  };
   auto write = std::make_shared<Write>(
-      Write{path, name, name.file, offset, Buffer::join(bytes), checked(path, std::move(done)), room});
+      Write{path, name, name.file, offset, Buffer::join(bytes), checked(path, std::move(counted)), room});
   process_.world().note(offset + checksum(write->bytes.view()));
   later([this, write] { copy_some(write); });
 }

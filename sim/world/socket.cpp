@@ -80,8 +80,21 @@ void Socket::enqueue(Packet packet) {
   if (weather.lane_delay.contains(lane_)) packet.arrival += weather.lane_delay.at(lane_);
   if (&peer_->computer_ != &computer_) packet.arrival += peer_->computer_.sickness.draw_delay(world_.random());
   if (lane_ == Lane::control) packet.arrival += peer_->computer_.sickness.report_delay;
+  packet.queued_at = world_.now();
   inbox_.push_back(std::move(packet));
   await_next();
+}
+
+// As on Linux, the length of a path is not taken for a queue.
+Traffic Socket::read_traffic() {
+  const Weather& weather = world_.weather();
+  Duration usual = kTrafficPeriod + computer_.sickness.delay;
+  if (lane_ == Lane::control) usual += computer_.sickness.report_delay;
+  if (weather.lane_delay.contains(lane_)) usual += weather.lane_delay.at(lane_);
+  is_held_up_ = !peer_->inbox_.empty() && world_.now() - peer_->inbox_.front().queued_at > usual;
+  return {peer_->computer_.index(),
+          {std::exchange(bytes_in_, 0), peer_->is_held_up_},
+          {std::exchange(bytes_out_, 0), is_held_up_}};
 }
 
 void Socket::await_next() {
@@ -115,6 +128,8 @@ void Socket::arrive() {
   inbox_.pop_front();
   inbox_bytes_ -= packet.size();
   ++arrivals_;
+  bytes_in_ += packet.size();
+  peer_->bytes_out_ += packet.size();
   switch (packet.kind) {
     case Packet::Kind::open: accept(); break;
     case Packet::Kind::message: hand_over(std::move(packet.message)); break;

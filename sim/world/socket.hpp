@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "core/network.hpp"
+#include "core/traffic.hpp"
 
 namespace tidelock::sim {
 
@@ -22,6 +23,9 @@ class Socket {
   void close(const char* reason);
   void retry();
 
+  bool leaves_its_computer() const { return &peer_->computer_ != &computer_; }
+  Traffic read_traffic();
+
   bool closed() const { return closed_; }
   Process* process() const { return process_; }
 
@@ -32,6 +36,7 @@ class Socket {
     enum class Kind { open, message, close } kind;
     Message message;
     Time arrival{};
+    Time queued_at{};
     std::size_t size() const { return message.head.size() + message.body.size(); }
   };
 
@@ -61,6 +66,9 @@ class Socket {
   bool awaiting_ = false;
   bool blocked_ = false;
   std::uint64_t arrivals_ = 0;
+  std::uint64_t bytes_in_ = 0;  // Since the last reading.
+  std::uint64_t bytes_out_ = 0;
+  bool is_held_up_ = false;
 };
 
 }  // namespace tidelock::sim

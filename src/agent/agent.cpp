@@ -56,6 +56,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                          }
                          if (RunShare* share = share_of(run)) share->adopt(std::move(connection), first);
                        }),
+      meter_(loop, host, disk),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
   host.on_agent_bell = life_.guard([this] {
@@ -215,6 +216,7 @@ Report Agent::make_report() {
   report.disk_full = graphs_.disk_full();
   report.disk_wait_ms = static_cast<std::uint32_t>(disk.longest_wait() / 1ms);
   report.unix_ns = std::clamp(context_.loop.unix_time(), 0ns, kLatestUnixTime).count();
+  report.measured = meter_.measured();
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   report.slow_members = prober_.members().slow();

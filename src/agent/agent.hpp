@@ -3,6 +3,7 @@
 
 #include "agent/folder/closed_runs.hpp"
 #include "agent/folder/plan_files.hpp"
+#include "agent/meter.hpp"
 #include "agent/run_share.hpp"
 #include "agent/session/coordinator_session.hpp"
 #include "agent/session/detours.hpp"
@@ -84,6 +85,7 @@ class Agent {
   std::uint64_t scrub_turns_ = 0;
   bool scrub_waits_ = false;
   CommitLatencies latencies_then_;  // At the last adjustment.
+  Meter meter_;
   Ticker scrubs_;
   Ticker adjustments_;
   Lifetime life_;

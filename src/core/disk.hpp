@@ -109,6 +109,11 @@ class Disk {
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.
   virtual Duration longest_wait() = 0;
+  struct Written {
+    std::uint64_t given_bytes = 0;  // Ever.
+    std::uint64_t done_bytes = 0;
+  };
+  const Written& written() const { return written_; }
 
   // Null unless that leaves so much free, beyond all other bookings.
   Booking book(std::uint64_t bytes, std::uint64_t leaving_bytes) {
@@ -119,6 +124,9 @@ class Disk {
     if (bytes > 0 && (booked > free || free - booked < leaving_bytes)) return nullptr;
     return bookings_.emplace_back(std::make_shared<std::uint64_t>(bytes));
   }
+
+ protected:
+  Written written_;
 
  private:
   std::vector<Booking> bookings_;

@@ -5,6 +5,7 @@
 #include "core/loop.hpp"
 #include "core/source.hpp"
 #include "core/streams.hpp"
+#include "core/traffic.hpp"
 #include "node/assignment.hpp"
 
 namespace tidelock {
@@ -79,6 +80,9 @@ class Host {
   virtual void start_relay(RelayJob job) = 0;
   // What the histories of one run's links may take, for all the agents of this computer together.
   virtual std::uint64_t history_budget_bytes() = 0;
+  // Of the agent's and the relay's connections to other machines. Call it once in each period.
+  virtual std::vector<Traffic> read_traffic() = 0;
+  virtual CoreTimes core_times() = 0;
 
   Task on_agent_bell;
 };

@@ -229,6 +229,7 @@ std::uint64_t FileDisk::free_bytes() {
 
 void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done) {
   removal_pace_.note_written(Buffer::total_size(extent.bytes));
+  written_.given_bytes += Buffer::total_size(extent.bytes);
   if (kind != Kind::remove && being_removed(path)) removal_pace_.hurry();  // This has to wait for that.
   Changes& changes = changes_[path];
   const bool shares_a_sync = kind == Kind::write && changes.size() > 1 && changes.back().kind == Kind::write;
@@ -289,9 +290,11 @@ void FileDisk::finish(const std::string& path, DiskResult result) {
   const Change change = std::move(changes.front());
   changes.pop_front();
   // A feed is limited by what is committed and what is free, so the second must not lag behind the first.
-  for (const Folder::Extent& extent : change.extents)
-    free_bytes_ -=
-        std::min<std::uint64_t>(free_bytes_, result == DiskResult::ok ? Buffer::total_size(extent.bytes) : 0);
+  for (const Folder::Extent& extent : change.extents) {
+    const std::uint64_t bytes = Buffer::total_size(extent.bytes);
+    written_.done_bytes += bytes;
+    free_bytes_ -= std::min(free_bytes_, result == DiskResult::ok ? bytes : 0);
+  }
   changes.empty() ? void(changes_.erase(path)) : start_next(path);
   auto report = life_.guard([result](const Done& done) { done(result); });  // One of them may destroy the disk.
   for (const Done& done : change.callbacks) report(done);

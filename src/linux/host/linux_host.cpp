@@ -9,6 +9,8 @@
 #include "linux/disk/folder.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/host/mapped_control_block.hpp"
+#include "linux/network/socket_tally.hpp"
+#include "linux/os/core_times.hpp"
 #include "linux/os/limits.hpp"
 #include "linux/os/spare_means.hpp"
 #include "linux/os/thread.hpp"
@@ -127,6 +129,10 @@ bool LinuxHost::can_start_a_process() {
 }
 
 std::uint64_t LinuxHost::history_budget_bytes() { return available_memory() / 8; }
+
+std::vector<Traffic> LinuxHost::read_traffic() { return SocketTally::read_all(); }
+
+CoreTimes LinuxHost::core_times() { return core_times_of(cores_allowed_now()); }
 
 void LinuxHost::start_relay(RelayJob job) {
   relay_loop_.post([this, job = std::move(job)] {

@@ -32,6 +32,8 @@ class LinuxHost final : public Host {
   bool can_start_a_process() override;
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override;
+  std::vector<Traffic> read_traffic() override;
+  CoreTimes core_times() override;
 
   // From now on it starts `tidelock receivers` whenever it has streams and none is running.
   void start_receivers_when_missing();

@@ -19,10 +19,10 @@ std::uint32_t checksum_of(const MessageHeader& header) {
 
 }  // namespace
 
-void Outbox::push(std::uint8_t type, const Buffer& head, Buffers body) {
+void Outbox::push(std::uint8_t type, const Buffer& head, Buffers body, bool is_held_up) {
   const std::size_t body_bytes = Buffer::total_size(body);
   TL_ASSERT(head.size() + body_bytes <= kMaxMessageBytes);
-  MessageHeader header{static_cast<std::uint32_t>(head.size()), static_cast<std::uint32_t>(body_bytes), type};
+  MessageHeader header{static_cast<std::uint32_t>(head.size()), static_cast<std::uint32_t>(body_bytes), type, static_cast<std::uint8_t>(is_held_up)};
   const std::uint32_t seed = checksum_of(header);
   header.header_checksum = static_cast<std::uint16_t>(seed);
   if (cipher_) {
@@ -98,7 +98,8 @@ std::optional<Message> Inbox::take(ByteView& bytes) {
 void Inbox::begin_payload() {
   checksum_ = checksum_of(header_);
   well_formed(static_cast<std::uint16_t>(checksum_) == header_.header_checksum, "a header was damaged on the way");
-  well_formed(header_.reserved == 0, "a header has flags that this version does not know");
+  well_formed(header_.is_held_up <= 1, "a header has flags that this version does not know");
+  is_sender_held_up_ = header_.is_held_up != 0;
   std::size_t size = std::size_t{header_.head_bytes} + header_.body_bytes;
   well_formed(size <= limit_, "a message is too large");
   size += cipher_ ? Cipher::kTagBytes : 0;

@@ -15,7 +15,7 @@ struct MessageHeader {
   std::uint32_t head_bytes = 0;
   std::uint32_t body_bytes = 0;
   std::uint8_t type = 0;
-  std::uint8_t reserved = 0;
+  std::uint8_t is_held_up = 0;  // 1 if it joined a standing queue; see socket_tally.hpp.
   std::uint16_t header_checksum = 0;  // Of the above: a damaged size must not leave us waiting for bytes never sent.
   std::uint32_t checksum = 0;         // Of the above, the head and the body.
 };
@@ -23,7 +23,7 @@ struct MessageHeader {
 // The bytes that wait to be sent. Bodies are held, not copied.
 class Outbox {
  public:
-  void push(std::uint8_t type, const Buffer& head, Buffers body);
+  void push(std::uint8_t type, const Buffer& head, Buffers body, bool is_held_up = false);
   void pop(std::size_t bytes);
   // What is queued, of which nothing may have been popped, and all that follows.
   void encrypt(const Digest& key);
@@ -53,6 +53,7 @@ class Inbox {
   std::optional<Message> take(ByteView& bytes);
 
   bool is_inside_message() const { return memory_ != nullptr; }
+  bool is_sender_held_up() const { return is_sender_held_up_; }  // By its latest header.
   // Whether the latest message is large enough for a system call of its own to be cheaper than a copy.
   bool in_bulk() const { return payload_.size() >= 32 * kKiB; }
 
@@ -66,6 +67,7 @@ class Inbox {
   std::span<std::byte> payload_;
   std::size_t filled_ = 0;  // Of the header, or of the payload.
   std::uint32_t checksum_ = 0;
+  bool is_sender_held_up_ = false;
 };
 
 }  // namespace tidelock

@@ -19,12 +19,15 @@ void SendingHalf::start(std::shared_ptr<const Fd> socket, const std::optional<Se
   socket_ = std::move(socket);
   if (keys) outbox_.encrypt(keys->sending);
   queued_bytes_ = outbox_.bytes();
+  tally_->note_queued(outbox_.bytes());
+  SocketTally::enrol(tally_, socket_);
 }
 
 void SendingHalf::seal(Outgoing message) {
   const std::size_t before = outbox_.bytes();
-  outbox_.push(message.type, message.head, std::move(message.body));
+  outbox_.push(message.type, message.head, std::move(message.body), tally_->is_held_up());
   queued_bytes_ += outbox_.bytes() - before;
+  if (socket_) tally_->note_queued(outbox_.bytes() - before);
 }
 
 bool SendingHalf::write_some() {

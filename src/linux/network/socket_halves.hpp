@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "linux/network/framing.hpp"
+#include "linux/network/socket_tally.hpp"
 #include "linux/os/fd.hpp"
 
 namespace tidelock {
@@ -23,6 +24,7 @@ struct Outgoing {
 class SendingHalf {
  public:
   void start(std::shared_ptr<const Fd> socket, const std::optional<SessionKeys>& keys);
+  const std::shared_ptr<SocketTally>& tally() const { return tally_; }
   void seal(Outgoing message);
   // One system call. Says whether the socket took all that it was offered.
   bool write_some();
@@ -44,6 +46,7 @@ class SendingHalf {
 
  private:
   std::shared_ptr<const Fd> socket_;
+  std::shared_ptr<SocketTally> tally_ = std::make_shared<SocketTally>();
   Outbox outbox_;
   int error_ = 0;
   std::atomic<std::size_t> queued_bytes_ = 0;

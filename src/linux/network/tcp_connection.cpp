@@ -147,6 +147,7 @@ void TcpConnection::receive() {
 
 // Returns whether the connection still exists and is open.
 bool TcpConnection::dispatch(ReceivingHalf::Arrivals arrivals) {
+  if (sending_) sending_->tally()->note_sender(receiving_->inbox().is_sender_held_up());
   for (Message& message : arrivals.messages) {
     unfinished_.reset();
     if (message.type == kStillComingType && message.head.text() == kStillComing) {

@@ -1,0 +1,66 @@
+// Measures what a machine's network, cores and disk deliver, from the work that they do anyway.
+//
+// A rate is a limit only while work queues for it, as in BBR. Otherwise it is a floor: the machine can do that much,
+// and perhaps more. A queue on a connection may be either end's doing. It is this machine's if the connections that are
+// held up carry most of its bytes, and lead to several peers. See journal/frames/measuring-a-machine.md.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "cluster/measured.hpp"
+#include "core/disk.hpp"
+#include "core/moving_average.hpp"
+#include "node/host.hpp"
+
+namespace tidelock {
+
+// Follows one resource, from one reading to the next.
+class DeliveryMeter {
+ public:
+  static constexpr Duration kLimitLasts = 60s;  // With no backlog. Then it is only a floor.
+
+  void add(Duration elapsed, double amount, bool has_backlog);
+  const Delivery& delivery() const { return delivery_; }
+
+ private:
+  struct Reading {
+    Duration elapsed{};
+    double amount = 0;
+    bool has_backlog = false;
+  };
+
+  std::deque<Reading> readings_;  // The last second's.
+  Duration since_backlog_ = kLimitLasts;
+  Delivery delivery_;
+};
+
+// Whether what is held up in that direction waits for this machine, and not for its peers.
+bool is_own_backlog(std::span<const Traffic> connections, Passage Traffic::*direction);
+
+class Meter {
+ public:
+  Meter(Loop& loop, Host& host, Disk& disk);
+  Measured measured() const { return {in_.delivery(), out_.delivery(), cores_, disk_bytes_.delivery()}; }
+
+ private:
+  void read();
+  void read_disk(Duration elapsed);
+  void read_cores();
+
+  Loop& loop_;
+  Host& host_;
+  Disk& disk_;
+  Time read_at_;
+  DeliveryMeter in_;
+  DeliveryMeter out_;
+  DeliveryMeter disk_bytes_;
+  std::deque<Disk::Written> written_;  // At the last few readings.
+  Time cores_read_at_;
+  CoreTimes core_times_;
+  MovingAverage stolen_cores_;
+  Delivery cores_;
+  Ticker ticker_;
+};
+
+}  // namespace tidelock
