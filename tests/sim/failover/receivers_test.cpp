@@ -201,7 +201,7 @@ TEST_F(Receiving, ADrainDoesNotReleaseTheOnlyCopyOfKeptSamples) {
   const MachineId id = cluster.map().find_machine(name);
   for (const Time end = world.now() + 30s; world.now() < end; world.run_for(50ms))
     ASSERT_NE(status().machines[id].needed_for, "");
-  EXPECT_THAT(status().machines[id].needed_for, testing::StartsWith("the kept samples of feed 'in0'"));
+  EXPECT_THAT(status().machines[id].needed_for, testing::StartsWith("the kept samples of feed in0"));
   EXPECT_TRUE(status().machines[id].may_have_lost_rounds);
 
   const RunId run = cluster.plan().run;

@@ -26,6 +26,7 @@ struct Measuring : SmallRun {
         if (to != from) text += fmt::format("[[link]]\nfrom = 'n{}'\nto = 'n{}'\n", from, to);
       }
     }
+    text += "[[output]]\nname = 'out'\nfrom = 'n0'\nframe = 16\n";
     RunOptions options{.machines = machines};
     options.clock.rate = 250;
     ASSERT_TRUE(cluster.submit(parse_graph(text, "mesh.toml", cluster.workload().catalog), options));
