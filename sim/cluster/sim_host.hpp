@@ -23,7 +23,9 @@ class SimHost final : public Host {
   Streams* streams() override { return streams_; }
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override { return workload_.history_budget_bytes; }
-  std::vector<Traffic> read_traffic() override { return agent_.world().fabric().read_traffic(agent_.computer()); }
+  std::vector<Traffic> read_traffic(bool is_own_backlog) override {
+    return agent_.world().fabric().read_traffic(agent_.computer(), is_own_backlog);
+  }
   CoreTimes core_times() override;
 
   double cores = 0;  // A computer that is slowed down has some of them stolen.

@@ -56,11 +56,11 @@ const std::vector<Socket*>& Fabric::open_sockets() {
   return maybe_open_;
 }
 
-std::vector<Traffic> Fabric::read_traffic(const Computer& computer) {
+std::vector<Traffic> Fabric::read_traffic(const Computer& computer, bool is_own_backlog) {
   std::vector<Traffic> connections;
   std::vector<Socket*>& sockets = outward_[&computer];
   connections.reserve(sockets.size());
-  for (Socket* socket : sockets) connections.push_back(socket->read_traffic());
+  for (Socket* socket : sockets) connections.push_back(socket->read_traffic(is_own_backlog));
   std::erase_if(sockets, [](const Socket* socket) { return socket->closed(); });
   return connections;
 }

@@ -26,7 +26,7 @@ class Fabric {
   void deafen(const Computer& computer);
   bool may_open(const Computer& from, const Computer& to) const;
   void reset_random_connection();
-  std::vector<Traffic> read_traffic(const Computer& computer);
+  std::vector<Traffic> read_traffic(const Computer& computer, bool is_own_backlog);
 
   // For fuzzers: may change a message as it arrives, as only a faulty peer could.
   std::function<void(Lane, Message&)> tamper;

@@ -86,15 +86,17 @@ void Socket::enqueue(Packet packet) {
 }
 
 // As on Linux, the length of a path is not taken for a queue.
-Traffic Socket::read_traffic() {
+Traffic Socket::read_traffic(bool is_own_backlog) {
   const Weather& weather = world_.weather();
   Duration usual = kTrafficPeriod + computer_.sickness.delay;
   if (lane_ == Lane::control) usual += computer_.sickness.report_delay;
   if (weather.lane_delay.contains(lane_)) usual += weather.lane_delay.at(lane_);
-  is_held_up_ = !peer_->inbox_.empty() && world_.now() - peer_->inbox_.front().queued_at > usual;
+  const bool has_queue = !peer_->inbox_.empty() && world_.now() - peer_->inbox_.front().queued_at > usual;
+  held_up_for_ = has_queue ? kReadingsHeldUp : std::max(0, held_up_for_ - 1);
+  blames_peer_ = held_up_for_ > 0 && !is_own_backlog;
   return {peer_->computer_.index(),
-          {std::exchange(bytes_in_, 0), peer_->is_held_up_},
-          {std::exchange(bytes_out_, 0), is_held_up_}};
+          {std::exchange(bytes_in_, 0), peer_->blames_peer_},
+          {std::exchange(bytes_out_, 0), held_up_for_ > 0}};
 }
 
 void Socket::await_next() {

@@ -24,7 +24,7 @@ class Socket {
   void retry();
 
   bool leaves_its_computer() const { return &peer_->computer_ != &computer_; }
-  Traffic read_traffic();
+  Traffic read_traffic(bool is_own_backlog);
 
   bool closed() const { return closed_; }
   Process* process() const { return process_; }
@@ -68,7 +68,8 @@ class Socket {
   std::uint64_t arrivals_ = 0;
   std::uint64_t bytes_in_ = 0;  // Since the last reading.
   std::uint64_t bytes_out_ = 0;
-  bool is_held_up_ = false;
+  int held_up_for_ = 0;  // Readings.
+  bool blames_peer_ = false;
 };
 
 }  // namespace tidelock::sim

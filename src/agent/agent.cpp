@@ -57,6 +57,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                          if (RunShare* share = share_of(run)) share->adopt(std::move(connection), first);
                        }),
       meter_(loop, host, disk),
+      trials_(loop, network, meter_, follower_.map(), config_.name),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
   host.on_agent_bell = life_.guard([this] {
@@ -136,6 +137,7 @@ void Agent::on_new_map(bool afresh) {
   }
   graphs_.follow(map());
   follow_runs();
+  if (config_.tries_speed) trials_.look();
   session_->on_new_map();
 }
 
@@ -189,6 +191,7 @@ void Agent::adjust_throttle() {
   Throttle& throttle = *context_.throttle;
   throttle.spend(context_.disk.pace_removals(throttle.bytes_per_s()));
   throttle.adjust(worst);
+  if (config_.tries_speed) trials_.look();
 }
 
 void Agent::scrub() {
@@ -217,6 +220,7 @@ Report Agent::make_report() {
   report.disk_wait_ms = static_cast<std::uint32_t>(disk.longest_wait() / 1ms);
   report.unix_ns = std::clamp(context_.loop.unix_time(), 0ns, kLatestUnixTime).count();
   report.measured = meter_.measured();
+  report.measured.awaits_trial = config_.tries_speed && trials_.awaits_first();
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   report.slow_members = prober_.members().slow();

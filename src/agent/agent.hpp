@@ -9,6 +9,7 @@
 #include "agent/session/detours.hpp"
 #include "agent/session/prober.hpp"
 #include "agent/session/vigil.hpp"
+#include "agent/speed_trials.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/store_bypass.hpp"
 #include "coordinator/coordinator.hpp"
@@ -30,6 +31,7 @@ struct AgentConfig {
   std::string processor;
   std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
   std::uint8_t wire_version = 0;      // For the cluster's record. With 0, that bars no release.
+  bool tries_speed = false;           // See SpeedTrials. The simulator would take long over the bytes.
 };
 
 class Agent {
@@ -86,6 +88,7 @@ class Agent {
   bool scrub_waits_ = false;
   CommitLatencies latencies_then_;  // At the last adjustment.
   Meter meter_;
+  SpeedTrials trials_;
   Ticker scrubs_;
   Ticker adjustments_;
   Lifetime life_;

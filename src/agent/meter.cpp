@@ -1,16 +1,19 @@
 #include "agent/meter.hpp"
 
-#include <map>
+#include <ranges>
 
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kReadings = 10;
 constexpr std::size_t kRecentReadings = 5;
-constexpr std::size_t kBackloggedReadings = 6;  // Of those. A burst that is over sooner shows no limit.
-constexpr double kHeldShare = 0.5;
-constexpr double kHeldShareBeyondOnePeer = 0.2;
-constexpr double kNoise = 1.1;               // A limit is passed by more than this before it is doubted.
+constexpr std::size_t kSustainedReadings = 10;
+constexpr std::size_t kBackloggedReadings = 9;  // Of those. One burst, or one pause of the machine, shows no limit.
+constexpr std::size_t kPeakReadings = 15;       // A graph in lockstep sends in fits, with idle moments between.
+constexpr double kLittleShare = 0.6;
+constexpr double kHeldShare = 0.7;
+constexpr std::size_t kMostPeersNeeded = 6;  // The members of one log are enough, however large the cluster.
+constexpr double kLesserDirection = 0.8;
+constexpr double kNoise = 1.1;                 // A limit is passed by more than this before it is doubted.
 constexpr std::size_t kDiskQueueReadings = 5;  // A sync may well take a period, on a disk that could write far more.
 constexpr Duration kCoresPeriod = 500ms;
 constexpr Duration kStealMemory = 2s;
@@ -18,47 +21,51 @@ constexpr double kFullCores = 0.9;
 
 }  // namespace
 
-void DeliveryMeter::add(Duration elapsed, double amount, bool has_backlog) {
-  readings_.push_back({elapsed, amount, has_backlog});
-  if (readings_.size() > kReadings) readings_.pop_front();
-  const auto rate_of = [&](const auto& counts) {
-    Reading sum;
-    for (std::size_t age = 0; age < readings_.size(); ++age) {
-      const Reading& reading = readings_[readings_.size() - 1 - age];
-      if (counts(age, reading)) sum = {sum.elapsed + reading.elapsed, sum.amount + reading.amount};
-    }
-    return sum.amount / to_seconds(std::max<Duration>(sum.elapsed, kTrafficPeriod));
-  };
-  delivery_.used = rate_of([](std::size_t age, const Reading&) { return age < kRecentReadings; });
+double DeliveryMeter::rate_over(std::size_t readings) const {
+  Reading sum;
+  for (const Reading& each : readings_ | std::views::take(readings))
+    sum = {sum.elapsed + each.elapsed, sum.amount + each.amount};
+  return sum.amount / to_seconds(std::max(sum.elapsed, kTrafficPeriod));
+}
 
-  const auto backlogged = static_cast<std::size_t>(std::ranges::count(readings_, true, &Reading::has_backlog));
-  if (has_backlog && backlogged >= kBackloggedReadings) {
-    since_backlog_ = 0s;
-    delivery_.limit = rate_of([](std::size_t, const Reading& reading) { return reading.has_backlog; });
-    delivery_.is_floor = false;
-  } else {
-    since_backlog_ += elapsed;
-    const double sustained = rate_of([](std::size_t, const Reading&) { return true; });
-    delivery_.is_floor |= since_backlog_ >= kLimitLasts || sustained > kNoise * delivery_.limit;
-    delivery_.limit = std::max(delivery_.limit, sustained);
-  }
+void DeliveryMeter::add(Duration elapsed, double amount, bool has_backlog) {
+  readings_.push_front({elapsed, amount, has_backlog});
+  if (readings_.size() > kPeakReadings) readings_.pop_back();
+  delivery_.used = readings_.front().recent_rate = rate_over(kRecentReadings);
+  const auto backlogged =
+      std::ranges::count(readings_ | std::views::take(kSustainedReadings), true, &Reading::has_backlog);
+  is_full_ = has_backlog && std::cmp_greater_equal(backlogged, kBackloggedReadings);
+  if (is_full_) delivery_.limit = full_rate_ = std::ranges::max(readings_, {}, &Reading::recent_rate).recent_rate;
+
+  const double sustained = rate_over(kSustainedReadings);
+  const bool is_little_used = !is_full_ && sustained < kLittleShare * delivery_.limit;
+  little_used_for_ = is_little_used ? little_used_for_ + elapsed : 0s;
+  const bool is_doubted = little_used_for_ >= limit_lasts || sustained > kNoise * full_rate_;
+  delivery_.is_floor = !is_full_ && (delivery_.is_floor || is_doubted);
+  delivery_.limit = std::max(delivery_.limit, sustained);
   delivery_.used = std::min(delivery_.used, delivery_.limit);
 }
 
+// When a graph waits for a few slow machines, little else is left to send. So the share of the bytes is not enough.
 bool is_own_backlog(std::span<const Traffic> connections, Passage Traffic::*direction) {
   double all_bytes = 0;
   double held_bytes = 0;
-  double most_bytes = 0;
-  std::map<std::uint64_t, double> held_by_peer;
+  std::vector<std::uint64_t> peers;
+  std::vector<std::uint64_t> held_peers;
   for (const Traffic& connection : connections) {
     const Passage& passage = connection.*direction;
-    const auto bytes = static_cast<double>(passage.bytes);
-    all_bytes += bytes;
-    if (!passage.is_held_up) continue;
-    held_bytes += bytes;
-    most_bytes = std::max(most_bytes, held_by_peer[connection.peer] += bytes);
+    all_bytes += static_cast<double>(passage.bytes);
+    peers.push_back(connection.peer);
+    if (!passage.is_held_up || passage.bytes == 0) continue;
+    held_bytes += static_cast<double>(passage.bytes);
+    held_peers.push_back(connection.peer);
   }
-  return held_bytes > kHeldShare * all_bytes && held_bytes - most_bytes > kHeldShareBeyondOnePeer * all_bytes;
+  const auto count_distinct = [](std::vector<std::uint64_t>& all) {
+    std::ranges::sort(all);
+    return all.size() - std::ranges::unique(all).size();
+  };
+  return held_bytes > kHeldShare * all_bytes &&
+         count_distinct(held_peers) >= std::clamp<std::size_t>(count_distinct(peers) / 3, 2, kMostPeersNeeded);
 }
 
 Meter::Meter(Loop& loop, Host& host, Disk& disk)
@@ -76,12 +83,20 @@ Meter::Meter(Loop& loop, Host& host, Disk& disk)
 void Meter::read() {
   const Time now = loop_.now();
   const Duration elapsed = now - std::exchange(read_at_, now);
-  const std::vector<Traffic> connections = host_.read_traffic();
-  for (const auto& [meter, direction] : {std::pair(&in_, &Traffic::in), std::pair(&out_, &Traffic::out)}) {
-    std::uint64_t bytes = 0;
-    for (const Traffic& connection : connections) bytes += (connection.*direction).bytes;
-    meter->add(elapsed, static_cast<double>(bytes), is_own_backlog(connections, direction));
+  const std::vector<Traffic> connections = host_.read_traffic(out_.is_full() || has_trial_);
+  double bytes_in = 0;
+  double bytes_out = 0;
+  for (const Traffic& connection : connections) {
+    bytes_in += static_cast<double>(connection.in.bytes);
+    bytes_out += static_cast<double>(connection.out.bytes);
   }
+  // A direction that is full delays the other's acknowledgements, and so holds that up too, far below its limit.
+  const bool waits_in = is_own_backlog(connections, &Traffic::in);
+  const bool waits_out = is_own_backlog(connections, &Traffic::out);
+  const bool is_only_out = waits_out && in_.delivery().used < kLesserDirection * out_.delivery().used;
+  const bool is_only_in = waits_in && out_.delivery().used < kLesserDirection * in_.delivery().used;
+  in_.add(elapsed, bytes_in, waits_in && !is_only_out);
+  out_.add(elapsed, bytes_out, has_trial_ || (waits_out && !is_only_in));
   read_disk(elapsed);
   if (now - cores_read_at_ >= kCoresPeriod) read_cores();
 }

@@ -18,20 +18,27 @@ namespace tidelock {
 // Follows one resource, from one reading to the next.
 class DeliveryMeter {
  public:
-  static constexpr Duration kLimitLasts = 60s;  // With no backlog. Then it is only a floor.
+  Duration limit_lasts = 60s;  // While little of it is used. Then it is only a floor.
 
   void add(Duration elapsed, double amount, bool has_backlog);
   const Delivery& delivery() const { return delivery_; }
+  bool is_full() const { return is_full_; }  // The limit is being measured just now.
+  Duration little_used_for() const { return little_used_for_; }
 
  private:
   struct Reading {
     Duration elapsed{};
     double amount = 0;
     bool has_backlog = false;
+    double recent_rate = 0;  // Over the half second that it ends.
   };
 
-  std::deque<Reading> readings_;  // The last second's.
-  Duration since_backlog_ = kLimitLasts;
+  double rate_over(std::size_t readings) const;
+
+  std::deque<Reading> readings_;  // The latest first.
+  bool is_full_ = false;
+  double full_rate_ = 0;  // When it was last full.
+  Duration little_used_for_{};
   Delivery delivery_;
 };
 
@@ -42,6 +49,12 @@ class Meter {
  public:
   Meter(Loop& loop, Host& host, Disk& disk);
   Measured measured() const { return {in_.delivery(), out_.delivery(), cores_, disk_bytes_.delivery()}; }
+  bool is_network_full() const { return in_.is_full() || out_.is_full(); }
+
+  // For SpeedTrials.
+  void note_trial(bool is_under_way) { has_trial_ = is_under_way; }
+  Duration sent_little_for() const { return out_.little_used_for(); }
+  void keep_limits_for(Duration time) { out_.limit_lasts = time; }
 
  private:
   void read();
@@ -52,6 +65,7 @@ class Meter {
   Host& host_;
   Disk& disk_;
   Time read_at_;
+  bool has_trial_ = false;
   DeliveryMeter in_;
   DeliveryMeter out_;
   DeliveryMeter disk_bytes_;

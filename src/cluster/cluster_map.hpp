@@ -6,7 +6,6 @@
 
 #include <map>
 #include <set>
-#include "cluster/measured.hpp"
 #include "cluster/order.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/straggler.hpp"
@@ -56,13 +55,12 @@ struct ClusterRecord {
   std::map<MachineId, Straggler> stragglers;
   // Agents of drained machines that an operator may have been told to switch off. That holds until they restart.
   std::set<Incarnation> released;
-  std::vector<TakenOrder> orders;          // The latest, by ticket.
-  std::map<MachineId, Measured> measured;  // As the last placement knew them.
-  std::uint8_t wire_version = 0;           // Of the agents that may serve; 0 if it was stored before that was noted.
-  Sequence paused_at = 0;                  // The last time.
+  std::vector<TakenOrder> orders;  // The latest, by ticket.
+  std::uint8_t wire_version = 0;   // Of the agents that may serve; 0 if it was stored before that was noted.
+  Sequence paused_at = 0;          // The last time.
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
             given_up, members_from, doubts_heard_disks, last_order, id, is_established, owners, released, orders,
-            measured, wire_version, paused_at)
+            wire_version, paused_at)
   TL_EARLIER_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open,
                     stragglers, given_up, last_order, id, is_established, owners, released)
   void fill_in() { std::tie(format, doubts_heard_disks) = std::pair(kRecordFormat, !unheard.empty()); }

@@ -11,7 +11,7 @@ namespace tidelock {
 // One resource, in its unit per second.
 struct Delivery {
   double used = 0;       // Lately.
-  double limit = 0;      // What it delivered while work waited for it; 0 if nothing is known.
+  double limit = 0;      // The most that it delivered while work last waited for it; 0 if nothing is known.
   bool is_floor = true;  // No work has waited, so it has shown only that it can do this much.
   TL_FIELDS(used, limit, is_floor)
   bool operator==(const Delivery&) const = default;
@@ -23,9 +23,10 @@ struct Delivery {
 struct Measured {
   Delivery bytes_in;  // Over its network.
   Delivery bytes_out;
-  Delivery cores;       // Those that its host really gives it.
-  Delivery disk_bytes;  // Written and synced.
-  TL_FIELDS(bytes_in, bytes_out, cores, disk_bytes)
+  Delivery cores;             // Those that its host really gives it.
+  Delivery disk_bytes;        // Written and synced.
+  bool awaits_trial = false;  // See cluster/speed_trial.hpp.
+  TL_FIELDS(bytes_in, bytes_out, cores, disk_bytes, awaits_trial)
   bool operator==(const Measured&) const = default;
 };
 

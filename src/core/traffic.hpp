@@ -9,10 +9,12 @@ namespace tidelock {
 
 inline constexpr Duration kTrafficPeriod = 100ms;  // From one reading to the next.
 
+inline constexpr int kReadingsHeldUp = 6;  // A flow that comes in bursts counts as held up between them too.
+
 // One direction of one connection, since the last reading.
 struct Passage {
   std::uint64_t bytes = 0;  // That arrived.
-  bool is_held_up = false;  // Its sender has had bytes queued for a whole period.
+  bool is_held_up = false;  // Its sender has lately had bytes queued for a whole period.
 };
 
 struct Traffic {

@@ -80,8 +80,9 @@ class Host {
   virtual void start_relay(RelayJob job) = 0;
   // What the histories of one run's links may take, for all the agents of this computer together.
   virtual std::uint64_t history_budget_bytes() = 0;
-  // Of the agent's and the relay's connections to other machines. Call it once in each period.
-  virtual std::vector<Traffic> read_traffic() = 0;
+  // Of the agent's and the relay's connections to other machines. Call it once in each period. While what
+  // it sends is known to wait for this machine, the peers are not told that it is held up.
+  virtual std::vector<Traffic> read_traffic(bool is_own_backlog) = 0;
   virtual CoreTimes core_times() = 0;
 
   Task on_agent_bell;

@@ -123,7 +123,8 @@ int serve(const Options& options) {
                .rack = options.rack,
                .processor = std::string(name_of(this_processor())),
                .holds_trims = holds_trims,
-               .wire_version = options.any_wire ? std::uint8_t{0} : wire_version()});
+               .wire_version = options.any_wire ? std::uint8_t{0} : wire_version(),
+               .tries_speed = true});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(),

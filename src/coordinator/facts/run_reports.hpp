@@ -45,6 +45,12 @@ class RunReports {
   bool is_too_slow_to_lead(MachineId id) const {
     return is_too_slow_to_follow(id) && cluster_.stragglers.at(id).loses_heads;
   }
+  bool awaits_speed_trials() const {
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+      if (takes_work(id) && detector_.latest(id) != nullptr && detector_.latest(id)->measured.awaits_trial) return true;
+    }
+    return false;
+  }
   bool is_late(MachineId id) const { return detector_.is_late(id); }
   bool is_missed(MachineId id) const { return detector_.is_missed(id); }
   bool is_doubted(MachineId id) const { return detector_.is_doubted(id); }

@@ -46,14 +46,16 @@ struct Growth {
   double soon_bytes = 0;    // In the next few seconds.
   double unread_bytes = 0;  // Of the input that is there already.
   double held_bytes = 0;    // Of all that they have there.
-  double bridge_bytes = 0;  // What its receivers have yet to take of their room. The three above `unread_bytes` have it.
+  double bridge_bytes =
+      0;  // What its receivers have yet to take of their room. The three above `unread_bytes` have it.
   double waiting_bytes = 0;  // See RoomClaim.
 };
 
 // The receivers' files are not trimmed, and take their room all through a wait.
 void add_bridge(Growth& growth, double bridge_bytes, const RunReport* report, double free_bytes) {
   double taken_bytes = 0;
-  for (const ReceiverReport& each : report != nullptr ? std::span(report->receivers) : std::span<const ReceiverReport>())
+  for (const ReceiverReport& each :
+       report != nullptr ? std::span(report->receivers) : std::span<const ReceiverReport>())
     taken_bytes += static_cast<double>(each.unlogged_bytes);
   growth.bridge_bytes = std::floor(std::max(0.0, bridge_bytes - taken_bytes));
   for (double Growth::*bytes : {&Growth::vital_bytes, &Growth::most_bytes, &Growth::soon_bytes})
@@ -217,8 +219,7 @@ MachineSet RoomAccount::disks_to_go_round(const MachineSet& before) const {
     const std::optional<std::uint64_t> free_bytes = reports_.free_bytes(id);
     const double left_bytes = std::max(left_by_feeds(id), left_for_waiting(id));
     return free_bytes && left_bytes > 0 &&
-           static_cast<double>(*free_bytes) <
-               left_bytes + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
+           static_cast<double>(*free_bytes) < left_bytes + least_bytes + (before.contains(id) ? 2 * kFileBytes : 0);
   });
   const Seats others(reports_.racks(), [&](MachineId id) {
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && !tight.contains(id);

@@ -16,11 +16,11 @@ namespace tidelock {
 
 // What recordings have to do with one machine's disk.
 struct RoomClaim {
-  double needed_bytes = 0;  // By those that fit, until they end or trimming frees as much as they write.
-  double wanted_bytes = 0;  // That, and enough for the rest to go on for now.
-  double spare_bytes = 0;   // Of input that is ahead of the graph, which will be freed with no more being sent.
-  double vital_bytes = 0;   // The part of the first without which they would never end, or free any.
-  double bridge_bytes = 0;  // The part of the first that is for receivers.
+  double needed_bytes = 0;   // By those that fit, until they end or trimming frees as much as they write.
+  double wanted_bytes = 0;   // That, and enough for the rest to go on for now.
+  double spare_bytes = 0;    // Of input that is ahead of the graph, which will be freed with no more being sent.
+  double vital_bytes = 0;    // The part of the first without which they would never end, or free any.
+  double bridge_bytes = 0;   // The part of the first that is for receivers.
   double waiting_bytes = 0;  // What feeds leave free, so that samples can yet wait for as long as their runs say.
 };
 using RoomClaims = std::vector<RoomClaim>;  // By machine.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "cluster/directive.hpp"
+#include "cluster/speed_trial.hpp"
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/evidence.hpp"
@@ -51,6 +52,11 @@ void protect_plugins_outputs(Plan& plan, const std::vector<bool>& is_from_plugin
   }
 }
 
+// The agents begin once the map has all the machines that the run waits for.
+bool awaits_speed_trials(const Plan& plan, const RunReports& reports) {
+  return !machines_to_try(reports.cluster()).empty() && plan.options.is_original() && reports.awaits_speed_trials();
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
@@ -78,7 +84,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.unproven) confirm_guesses(plan, reports);
   if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
   if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines &&
-      reports.workers() >= 2 && lack_of_room_.empty())
+      reports.workers() >= 2 && lack_of_room_.empty() && !awaits_speed_trials(plan, reports))
     start(plan, reports);
   if (!plan.has_started()) return;
   protect_plugins_outputs(plan, is_from_plugin_);

@@ -130,7 +130,7 @@ bool LinuxHost::can_start_a_process() {
 
 std::uint64_t LinuxHost::history_budget_bytes() { return available_memory() / 8; }
 
-std::vector<Traffic> LinuxHost::read_traffic() { return SocketTally::read_all(); }
+std::vector<Traffic> LinuxHost::read_traffic(bool is_own_backlog) { return SocketTally::read_all(is_own_backlog); }
 
 CoreTimes LinuxHost::core_times() { return core_times_of(cores_allowed_now()); }
 

@@ -32,7 +32,7 @@ class LinuxHost final : public Host {
   bool can_start_a_process() override;
   void start_relay(RelayJob job) override;
   std::uint64_t history_budget_bytes() override;
-  std::vector<Traffic> read_traffic() override;
+  std::vector<Traffic> read_traffic(bool is_own_backlog) override;
   CoreTimes core_times() override;
 
   // From now on it starts `tidelock receivers` whenever it has streams and none is running.

@@ -22,7 +22,8 @@ std::uint32_t checksum_of(const MessageHeader& header) {
 void Outbox::push(std::uint8_t type, const Buffer& head, Buffers body, bool is_held_up) {
   const std::size_t body_bytes = Buffer::total_size(body);
   TL_ASSERT(head.size() + body_bytes <= kMaxMessageBytes);
-  MessageHeader header{static_cast<std::uint32_t>(head.size()), static_cast<std::uint32_t>(body_bytes), type, static_cast<std::uint8_t>(is_held_up)};
+  MessageHeader header{static_cast<std::uint32_t>(head.size()), static_cast<std::uint32_t>(body_bytes), type,
+                       static_cast<std::uint8_t>(is_held_up)};
   const std::uint32_t seed = checksum_of(header);
   header.header_checksum = static_cast<std::uint16_t>(seed);
   if (cipher_) {

@@ -15,7 +15,7 @@ struct MessageHeader {
   std::uint32_t head_bytes = 0;
   std::uint32_t body_bytes = 0;
   std::uint8_t type = 0;
-  std::uint8_t is_held_up = 0;  // 1 if it joined a standing queue; see socket_tally.hpp.
+  std::uint8_t is_held_up = 0;        // 1 if it joined a standing queue; see socket_tally.hpp.
   std::uint16_t header_checksum = 0;  // Of the above: a damaged size must not leave us waiting for bytes never sent.
   std::uint32_t checksum = 0;         // Of the above, the head and the body.
 };

@@ -25,7 +25,7 @@ void SendingHalf::start(std::shared_ptr<const Fd> socket, const std::optional<Se
 
 void SendingHalf::seal(Outgoing message) {
   const std::size_t before = outbox_.bytes();
-  outbox_.push(message.type, message.head, std::move(message.body), tally_->is_held_up());
+  outbox_.push(message.type, message.head, std::move(message.body), tally_->blames_peer());
   queued_bytes_ += outbox_.bytes() - before;
   if (socket_) tally_->note_queued(outbox_.bytes() - before);
 }

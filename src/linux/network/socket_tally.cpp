@@ -65,28 +65,30 @@ void SocketTally::enrol(const std::shared_ptr<SocketTally>& tally, const std::sh
   tallies.push_back(tally);
 }
 
-std::vector<Traffic> SocketTally::read_all() {
+std::vector<Traffic> SocketTally::read_all(bool is_own_backlog) {
   std::vector<Traffic> connections;
   const std::lock_guard lock(list().lock);
   std::erase_if(list().tallies, [&](const std::weak_ptr<SocketTally>& each) {
     const std::shared_ptr<SocketTally> tally = each.lock();
     const std::shared_ptr<const Fd> socket = tally ? tally->socket_.lock() : nullptr;
-    if (socket) connections.push_back(tally->read(*socket));
+    if (socket) connections.push_back(tally->read(*socket, is_own_backlog));
     return socket == nullptr;
   });
   return connections;
 }
 
-Traffic SocketTally::read(const Fd& socket) {
+Traffic SocketTally::read(const Fd& socket, bool is_own_backlog) {
   const tcp_info info = info_of(socket);
   const Counts then = last_;
   last_ = {queued_bytes_, std::max<std::uint64_t>(then.acknowledged_bytes, info.tcpi_bytes_acked),
            std::max<std::uint64_t>(then.received_bytes, info.tcpi_bytes_received)};
   const bool is_only_far = info.tcpi_min_rtt > kLongPathUs && info.tcpi_notsent_bytes == 0;
-  is_held_up_ = last_.acknowledged_bytes < then.queued_bytes && !is_only_far;
+  const bool has_queue = last_.acknowledged_bytes < then.queued_bytes && !is_only_far;
+  held_up_for_ = has_queue ? kReadingsHeldUp : std::max(0, held_up_for_ - 1);
+  blames_peer_ = held_up_for_ > 0 && !is_own_backlog;
   return {peer_,
           {last_.received_bytes - then.received_bytes, is_sender_held_up_},
-          {last_.acknowledged_bytes - then.acknowledged_bytes, is_held_up_}};
+          {last_.acknowledged_bytes - then.acknowledged_bytes, held_up_for_ > 0}};
 }
 
 }  // namespace tidelock

@@ -32,11 +32,23 @@ struct Measuring : SmallRun {
     ASSERT_TRUE(cluster.submit(parse_graph(text, "mesh.toml", cluster.workload().catalog), options));
     world.run_for(5s);
   }
-  // The first that it reported, or 0.
+  void start_large_cluster(std::uint32_t machines) {
+    for (HostId host = 1; host <= machines; ++host) {
+      AgentConfig config{.cores = 4};
+      config.host = host;
+      config.tries_speed = true;
+      cluster.add_machines(1, config);
+      cluster.machines().back().computer().sickness.card_bytes_per_second = (host == 6 ? 10 : 60) * kSlowBytesPerS;
+    }
+    ASSERT_TRUE(cluster.submit(parse_graph(kGraph, "pair.toml", cluster.workload().catalog), {.machines = machines}));
+    ASSERT_TRUE(world.run_until([&] { return cluster.plan().has_started(); }, world.now() + 5s));
+  }
+  Delivery out_of(const std::string& machine) { return reported[machine].back().bytes_out; }
+  // The last that it reported, or 0.
   double limit_of(const std::string& machine, Delivery Measured::*resource) {
     const auto is_limit = [&](const Measured& each) { return !(each.*resource).is_floor; };
-    const auto found = std::ranges::find_if(reported[machine], is_limit);
-    return found != reported[machine].end() ? (*found.*resource).limit : 0;
+    const auto found = std::find_if(reported[machine].rbegin(), reported[machine].rend(), is_limit);
+    return found != reported[machine].rend() ? (*found.*resource).limit : 0;
   }
 };
 
@@ -61,6 +73,26 @@ TEST_F(Measuring, OnlyTheSlowMachineHasALimit) {
     EXPECT_EQ(limit_of(other, &Measured::bytes_in), 0) << other;
     EXPECT_EQ(limit_of(other, &Measured::bytes_out), 0) << other;
   }
+}
+
+TEST_F(Measuring, ALargeClusterKnowsItsLimitsBeforeItsFirstRunIsPlaced) {
+  start_large_cluster(12);
+  for (const auto& [machine, all] : reported) {
+    EXPECT_FALSE(out_of(machine).is_floor) << machine;
+    if (machine != "m5") EXPECT_GT(out_of(machine).limit, 2 * out_of("m5").limit) << machine;
+  }
+}
+
+TEST_F(Measuring, ASmallClusterStartsWithNoTrial) {
+  start_large_cluster(11);
+  for (const auto& [machine, all] : reported) EXPECT_LT(out_of(machine).limit, kSlowBytesPerS) << machine;
+}
+
+TEST_F(Measuring, AMachineThatWasSlowIsTriedAgain) {
+  start_large_cluster(12);
+  const double slow = out_of("m5").limit;
+  cluster.machine("m5").computer().sickness.card_bytes_per_second *= 6;
+  EXPECT_TRUE(world.run_until([&] { return out_of("m5").limit > 3 * slow; }, world.now() + 150s));
 }
 
 TEST_F(Measuring, StolenCoresAreNotCounted) {

@@ -23,7 +23,7 @@ TEST(DeliveryMeter, ALimitFollowsWhatIsDeliveredUnderABacklogAndOutlastsIt) {
   DeliveryMeter meter;
   deliver(meter, 2s, 900, false);
   for (const double per_s : {300, 500, 200}) {
-    deliver(meter, 1s, per_s, true);
+    deliver(meter, 2s, per_s, true);
     EXPECT_FALSE(meter.delivery().is_floor);
     EXPECT_NEAR(meter.delivery().limit, per_s, 1);
   }
@@ -35,8 +35,8 @@ TEST(DeliveryMeter, ALimitFollowsWhatIsDeliveredUnderABacklogAndOutlastsIt) {
 TEST(DeliveryMeter, AShortBurstShowsNoLimit) {
   DeliveryMeter meter;
   for (int burst = 0; burst < 10; ++burst) {
-    deliver(meter, 300ms, 500, true);
-    deliver(meter, 700ms, 100, false);
+    deliver(meter, 700ms, 500, true);
+    deliver(meter, 300ms, 100, false);
     EXPECT_TRUE(meter.delivery().is_floor);
   }
 }
@@ -54,8 +54,15 @@ TEST(DeliveryMeter, ALimitThatIsPassedWithEaseBecomesAFloor) {
 TEST(DeliveryMeter, AnOldLimitBecomesAFloor) {
   DeliveryMeter meter;
   deliver(meter, 2s, 200, true);
-  deliver(meter, DeliveryMeter::kLimitLasts, 50, false);
+  deliver(meter, meter.limit_lasts + 1s, 50, false);
   EXPECT_TRUE(meter.delivery().is_floor);
+}
+
+TEST(DeliveryMeter, ALimitThatIsWellUsedStays) {
+  DeliveryMeter meter;
+  deliver(meter, 2s, 200, true);
+  deliver(meter, 2 * meter.limit_lasts, 160, false);
+  EXPECT_FALSE(meter.delivery().is_floor);
 }
 
 bool is_own(std::vector<Traffic> connections) { return is_own_backlog(connections, &Traffic::out); }
@@ -68,6 +75,14 @@ TEST(OwnBacklog, TakesSeveralPeersThatCarryMostOfTheBytes) {
   EXPECT_FALSE(is_own({held(1, 0), held(2, 0), flowing(3, 0)}));
   EXPECT_FALSE(is_own({held(1, 100), held(1, 100), held(1, 100), flowing(2, 10)}));
   EXPECT_FALSE(is_own({held(1, 50), held(2, 50), flowing(3, 100), flowing(4, 100)}));
+}
+
+TEST(OwnBacklog, IsNotShownByTheFewSlowPeersThatAGraphWaitsFor) {
+  std::vector<Traffic> connections{held(1, 100), held(2, 100), held(3, 100)};
+  for (std::uint64_t peer = 4; peer < 70; ++peer) connections.push_back(flowing(peer, 1));
+  EXPECT_FALSE(is_own(connections));
+  for (std::uint64_t peer = 4; peer < 10; ++peer) connections.push_back(held(peer, 100));
+  EXPECT_TRUE(is_own(connections));
 }
 
 }  // namespace
