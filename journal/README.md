@@ -82,6 +82,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Checksums, reading and repair](frames/reading-and-repairing.md)
 - [The live tier on one host: deleting is what stalls the disk](frames/live-tier.md)
 - [Placement: lower the busiest machine, by two cheap methods and not METIS](frames/placement.md)
+- [Measuring a machine by the work that it does](frames/measuring-a-machine.md)
 - [One account of load, for nodes, shards and `check`](frames/one-account-of-load.md)
 - [What limits the graph on small cloud machines](frames/what-limits-small-machines.md)
 - [Following the bottleneck: logged antennas through the correlator, on real machines](frames/following-the-bottleneck.md)

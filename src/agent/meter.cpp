@@ -10,7 +10,8 @@ constexpr std::size_t kSustainedReadings = 10;
 constexpr std::size_t kBackloggedReadings = 9;  // Of those. One burst, or one pause of the machine, shows no limit.
 constexpr std::size_t kPeakReadings = 15;       // A graph in lockstep sends in fits, with idle moments between.
 constexpr double kLittleShare = 0.6;
-constexpr double kHeldShare = 0.7;
+constexpr double kHeldShareOut = 0.7;
+constexpr double kHeldShareIn = 0.2;  // Only the messages that join a queue tell of it, and a burst has none such.
 constexpr std::size_t kMostPeersNeeded = 6;  // The members of one log are enough, however large the cluster.
 constexpr double kLesserDirection = 0.8;
 constexpr double kNoise = 1.1;                 // A limit is passed by more than this before it is doubted.
@@ -64,7 +65,7 @@ bool is_own_backlog(std::span<const Traffic> connections, Passage Traffic::*dire
     std::ranges::sort(all);
     return all.size() - std::ranges::unique(all).size();
   };
-  return held_bytes > kHeldShare * all_bytes &&
+  return held_bytes > (direction == &Traffic::in ? kHeldShareIn : kHeldShareOut) * all_bytes &&
          count_distinct(held_peers) >= std::clamp<std::size_t>(count_distinct(peers) / 3, 2, kMostPeersNeeded);
 }
 
@@ -90,13 +91,11 @@ void Meter::read() {
     bytes_in += static_cast<double>(connection.in.bytes);
     bytes_out += static_cast<double>(connection.out.bytes);
   }
-  // A direction that is full delays the other's acknowledgements, and so holds that up too, far below its limit.
-  const bool waits_in = is_own_backlog(connections, &Traffic::in);
-  const bool waits_out = is_own_backlog(connections, &Traffic::out);
-  const bool is_only_out = waits_out && in_.delivery().used < kLesserDirection * out_.delivery().used;
-  const bool is_only_in = waits_in && out_.delivery().used < kLesserDirection * in_.delivery().used;
-  in_.add(elapsed, bytes_in, waits_in && !is_only_out);
-  out_.add(elapsed, bytes_out, has_trial_ || (waits_out && !is_only_in));
+  // A direction that is full delays the other's acknowledgements and requests, so a backlog is the busier one's doing.
+  const bool waits = is_own_backlog(connections, &Traffic::in) || is_own_backlog(connections, &Traffic::out);
+  const double least_busy = kLesserDirection * std::max(in_.delivery().used, out_.delivery().used);
+  in_.add(elapsed, bytes_in, waits && !has_trial_ && in_.delivery().used >= least_busy);
+  out_.add(elapsed, bytes_out, has_trial_ || (waits && out_.delivery().used >= least_busy));
   read_disk(elapsed);
   if (now - cores_read_at_ >= kCoresPeriod) read_cores();
 }

@@ -2,7 +2,7 @@
 //
 // A rate is a limit only while work queues for it, as in BBR. Otherwise it is a floor: the machine can do that much,
 // and perhaps more. A queue on a connection may be either end's doing. It is this machine's if the connections that are
-// held up carry most of its bytes, and lead to several peers. See journal/frames/measuring-a-machine.md.
+// held up carry much of its bytes, and lead to a third of its peers. See journal/frames/measuring-a-machine.md.
 #pragma once
 
 #include <deque>
