@@ -943,3 +943,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2701: SIGTERM dropped packets that had been heard](bugs/2701-sigterm-drops-waiting-packets.md)
 - [2702: A shared receiver never learnt the origin of a run that joined it](bugs/2702-a-shared-receiver-misses-an-origin.md)
 - [2703: Kept samples could not be put together with the log](bugs/2703-kept-samples-cannot-be-read.md)
+- [2640: A drain released the only copy of kept samples](bugs/2640-drain-released-kept-samples.md)
+- [2641: Samples were dropped within the bridge](bugs/2641-the-bridge-had-no-room.md)

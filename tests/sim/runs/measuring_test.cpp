@@ -8,14 +8,17 @@ namespace {
 struct Measuring : SmallRun {
   static constexpr double kSlowBytesPerS = 1e6;
   std::map<std::string, std::vector<Measured>> reported;
+  std::map<std::string, double> bytes_to;  // From other computers.
 
   Measuring() {
-    world.fabric().on_delivery = [this](const Process& from, const Process&, Lane lane, const Message& message) {
+    world.fabric().on_delivery = [this](const Process& from, const Process& to, Lane lane, const Message& message) {
+      if (&from.computer() != &to.computer())
+        bytes_to[to.computer().name()] += static_cast<double>(message.head.size() + message.body.size());
       if (lane == Lane::control && message.type == Report::kType && from.name() == "agent")
         reported[from.computer().name()].push_back(expect<Report>(message).measured);
     };
   }
-  // Every machine sends 0.5 MB/s to every other.
+  // Every machine sends 0.5 MB/s to every other, and its snapshots to some.
   void exchange(std::uint32_t machines) {
     for (std::uint32_t added = 0; added < machines; ++added, world.run_for(100ms))
       cluster.add_machines(1, {.cores = 4});
@@ -54,9 +57,14 @@ struct Measuring : SmallRun {
 
 TEST_F(Measuring, MachinesThatKeepUpReportWhatTheyUseAndNoLimit) {
   exchange(5);
+  reported.clear();
+  bytes_to.clear();
+  world.run_for(10s);
+  double sum = 0;
+  for (const Measured& each : reported["m2"]) sum += each.bytes_in.used;
+  EXPECT_NEAR(sum / static_cast<double>(reported["m2"].size()), bytes_to["m2"] / 10, bytes_to["m2"] / 100);
   const Measured last = reported["m2"].back();
-  EXPECT_NEAR(last.bytes_in.used, 2e6, 0.8e6);
-  EXPECT_NEAR(last.bytes_out.used, 2e6, 0.8e6);
+  EXPECT_GT(last.bytes_out.used, 1.5e6);
   EXPECT_TRUE(last.bytes_in.is_floor);
   EXPECT_TRUE(last.bytes_out.is_floor);
   EXPECT_EQ(last.cores.limit, 4);
@@ -79,7 +87,8 @@ TEST_F(Measuring, ALargeClusterKnowsItsLimitsBeforeItsFirstRunIsPlaced) {
   start_large_cluster(12);
   for (const auto& [machine, all] : reported) {
     EXPECT_FALSE(out_of(machine).is_floor) << machine;
-    if (machine != "m5") EXPECT_GT(out_of(machine).limit, 2 * out_of("m5").limit) << machine;
+    if (machine == "m5") continue;
+    EXPECT_GT(out_of(machine).limit, 2 * out_of("m5").limit) << machine;
   }
 }
 
