@@ -53,9 +53,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Receiver receiver({kRoundBytes, next, sequence, {.senders = {IpAddress().next()}}}, draw_format(spead, either));
   Backlog& backlog = receiver.backlog();
   Time now{};
+  std::size_t waiting_bytes = 0;  // Given since the quarantine was last empty,
+  std::size_t waited_bytes = 0;   // and those of the backlog's that may have waited there.
   double most_bytes = 3 * kSecondBytes;
   while (draw.remaining_bytes() > 0) {
     const Duration pause = draw.ConsumeIntegral<std::uint8_t>() * 10ms;
+    const std::size_t bytes_before = backlog.bytes();
     receiver.sequencer().advance(now += pause);
     const std::vector<std::byte> packet = draw_packet(draw, spead);
     receiver.take({packet, now, IpAddress().next()});
@@ -67,10 +70,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     most_bytes += 1.01 * kSecondBytes * to_seconds(pause) + 65 * 8 * packet.size() +
                   kSecondBytes * to_seconds(sequence.max_gap) / 4;
     TL_ASSERT(backlog.end() <= std::min<double>(most_bytes, sequence.end));
-    TL_ASSERT(backlog.bytes() <= sequence.hold_bytes() + most_at_once * 256);
+    // Only a packet that has waited for proof, or that crosses the hold, is given room beyond it.
+    const bool is_waiting = receiver.quarantine().holds_any_that_came_by(now);
+    const bool crosses =
+        bytes_before < sequence.hold_bytes() && backlog.bytes() + 8 * packet.size() > sequence.hold_bytes();
+    if (is_waiting || waiting_bytes > 0 || crosses) waiting_bytes += 8 * packet.size();
+    if (!is_waiting) waited_bytes += std::exchange(waiting_bytes, 0);
+    TL_ASSERT(backlog.bytes() <=
+              sequence.hold_bytes() + std::min(8 * 256 + waiting_bytes + waited_bytes, most_at_once * 256));
     if (pause % 30ms != 0ms) continue;
     TL_ASSERT(backlog.frames(next, backlog.ready() - next).size() % kRoundBytes == 0);
     backlog.forget_before(next = backlog.ready());
+    waited_bytes = std::min(waited_bytes, backlog.bytes());
   }
   receiver.sequencer().finish();
   return 0;

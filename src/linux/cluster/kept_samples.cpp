@@ -6,7 +6,6 @@
 #include "linux/disk/stored_plans.hpp"
 #include "linux/streams/own_folder.hpp"
 #include "linux/streams/sample_ring.hpp"
-#include "linux/streams/shelf.hpp"
 #include "linux/streams/stream_places.hpp"
 #include "linux/streams/stream_texts.hpp"
 
@@ -32,7 +31,10 @@ KeptSamples::KeptSamples(const ClusterLocation& cluster, const std::string& feed
     feed_ = plan_.find_log(feed_name, true);
     for (MachineId id = 0; id < plan_.machines.size(); ++id) look_on(id);
   }
-  for (const std::filesystem::path& folder : own_folders_of(plan_.run, feed_)) look_in(folder);
+  for (const std::filesystem::path& folder : own_folders_of(plan_.run, feed_)) {
+    look_in(folder);
+    look_in_spool(folder);
+  }
 }
 
 void KeptSamples::look_in(const std::filesystem::path& folder) {
@@ -45,23 +47,38 @@ void KeptSamples::look_in(const std::filesystem::path& folder) {
     // Samples move from the ring to the shelf, so the ring is looked at first.
     const std::shared_ptr<SampleRing> ring = SampleRing::find(places->memory(id) / kRingFile);
     const std::vector<SampleSpan> in_memory = ring ? ring->copy(own.needed()) : std::vector<SampleSpan>();
-    const auto shelf = std::make_shared<StreamShelf>(places->disk(id));
-    shelf->list();
-    ByteSet held = shelf->bytes().within(own.needed());
-    held.add(bytes_of(in_memory));
-    const auto read = [in_memory, shelf](ByteSpan span) {
-      ByteSet wanted;
-      wanted.add(span);
-      std::vector<SampleSpan> samples = shelf->read(wanted);
-      if (!shelf->damage().empty()) throw Failure(shelf->damage());
-      for (const auto& [first, values] : in_memory) {
-        const ByteSpan part = span.within({first, first + values.size()});
-        if (!part.empty()) samples.push_back({part.first, values.slice(part.first - first, part.count())});
-      }
-      return samples;
-    };
-    streams_.push_back({held, read});
+    add_shelf(std::make_shared<StreamShelf>(places->disk(id)), own.needed(), in_memory);
   }
+}
+
+// An earlier release's, which no receiver has taken over, since its options have changed.
+void KeptSamples::look_in_spool(const std::filesystem::path& folder) {
+  std::set<std::string> meanings;
+  for (const auto& piece : list_entries(folder)) {
+    const std::string name = piece.path().filename();
+    if (std::ranges::count(name, '-') == 3) meanings.insert(name.substr(0, name.find('-')));
+  }
+  for (const std::string& meaning : meanings)
+    add_shelf(std::make_shared<StreamShelf>(folder, meaning), ByteSet().missing(ByteSpan{0, kForever}), {});
+}
+
+void KeptSamples::add_shelf(const std::shared_ptr<StreamShelf>& shelf, const ByteSet& needed,
+                            const std::vector<SampleSpan>& in_memory) {
+  shelf->list();
+  ByteSet held = shelf->bytes().within(needed);
+  held.add(bytes_of(in_memory));
+  const auto read = [in_memory, shelf](ByteSpan span) {
+    ByteSet wanted;
+    wanted.add(span);
+    std::vector<SampleSpan> samples = shelf->read(wanted);
+    if (!shelf->damage().empty()) throw Failure(shelf->damage());
+    for (const auto& [first, values] : in_memory) {
+      const ByteSpan part = span.within({first, first + values.size()});
+      if (!part.empty()) samples.push_back({part.first, values.slice(part.first - first, part.count())});
+    }
+    return samples;
+  };
+  streams_.push_back({held, read});
 }
 
 void KeptSamples::look_on(MachineId machine) {

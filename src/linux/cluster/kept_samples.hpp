@@ -4,6 +4,7 @@
 
 #include "agent/sources/pull.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/streams/shelf.hpp"
 
 namespace tidelock {
 
@@ -26,6 +27,9 @@ class KeptSamples {
   };
 
   void look_in(const std::filesystem::path& folder);
+  void look_in_spool(const std::filesystem::path& folder);
+  void add_shelf(const std::shared_ptr<StreamShelf>& shelf, const ByteSet& needed,
+                 const std::vector<SampleSpan>& in_memory);
   void look_on(MachineId machine);
   std::pair<Pulled, std::vector<SampleSpan>> pull(MachineId machine, StreamId stream, ByteSpan wanted);
 
