@@ -23,7 +23,7 @@ Where one answer is flags and the other may be samples that are wrong, a receive
 **`death`.** A receiver with no standby is killed with second 1 unread, and the next flags it. A unicast packet reaches one host, and is never sent again, so there was no other copy.
 A standby by default would not help: it would hear nothing. The same holds for a second failure before the next standby listens. A group that is hidden in a shell variable needs `standby = true`, since nobody has promised that such a command can run twice.
 
-**`cut_off`.** A receiver is stopped with second 0 unread, for longer than `--flag-silent`. That second is flagged. To the cluster it is the same as a dead one, for which the graph must not wait for ever,
+**`cut_off`.** A receiver is stopped with second 0 unread, for longer than `--hold` and `--flag-silent`. That second is flagged, and its samples are kept for `read --kept`. To the cluster it is the same as a dead one, for which the graph must not wait for ever,
 and every other antenna would lose samples once the disks were full. `--flag-silent 0` makes the other choice.
 
 ## What could be fixed after all

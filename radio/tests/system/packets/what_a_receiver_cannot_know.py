@@ -4,6 +4,7 @@ there. It prints the feed as runs of equal rounds; 128 is a flag."""
 # Bug: 839
 # Cases: ahead_of_utc, death, cut_off
 import itertools
+import os
 import signal
 import socket
 import struct
@@ -84,6 +85,8 @@ def cut_off():
         send({12: packets(second, second + 1, 2)}, 7149)
     first.send_signal(signal.SIGCONT)
     assert seconds(1) == [FLAGGED]
+    os.environ["TMPDIR"] = str(c.root)
+    assert until(lambda: ok(c("read", "--feed", "ant0", "--kept", "--to", RATE)) == b"\x01" * RATE * SIZE)
 
 
 with Lab() as c:
