@@ -14,13 +14,13 @@ namespace tidelock::cli {
 namespace {
 
 // `run` takes its cluster away when the run ends, which may be before a receiver has heard of that.
-bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
+std::optional<RunState> end_after(Duration unix_time, const ClusterLocation& cluster) {
   try {
     const Status last = load_last_status(cluster);
     const bool ended = last.state == RunState::done || last.state == RunState::stopped;
-    return ended && std::chrono::milliseconds(last.unix_ms) >= unix_time;
+    return ended && std::chrono::milliseconds(last.unix_ms) >= unix_time ? std::optional(last.state) : std::nullopt;
   } catch (const Failure&) {
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -80,7 +80,8 @@ std::optional<Round> ReceiveSession::find_end(Duration patience) {
 void ReceiveSession::run_until(const std::function<bool()>& done, const Task& each_second) {
   while (!client.run_until([&] { return done() || !plan().under_way(); }, 1s)) {
     const bool stopped = options.cluster.is_stopped();
-    if (stopped && ended_after(began_, options.cluster)) return;
+    if (stopped) unheard_end_ = end_after(began_, options.cluster);
+    if (unheard_end_) return;
     if (!stopped) note_room_to_wait();
     if (to_seconds(client.loop().now() - alive_at_) > options.packets.hold_s + 1)
       throw Failure("the cluster has stopped");

@@ -36,6 +36,8 @@ class ReceiveSession {
   // Says on standard output how much is durable.
   void print_progress(const Volunteer& volunteer, std::uint64_t held_bytes);
   void report_end();  // Throws Failure if the run has failed.
+  bool is_run_done() { return unheard_end_.value_or(plan().state) == RunState::done; }
+  bool is_under_way() { return !unheard_end_ && plan().under_way(); }
   const Plan& plan() { return client.view().plan(); }
 
   const ReceiveOptions& options;
@@ -48,6 +50,7 @@ class ReceiveSession {
  private:
   Time alive_at_;
   Duration began_;
+  std::optional<RunState> unheard_end_;  // By the folder of a cluster that has gone.
   Round found_end_ = 0;
   Round acked_ = 0;  // As last printed.
   std::string notice_;

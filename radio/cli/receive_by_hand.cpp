@@ -89,10 +89,10 @@ class OwnStream {
     feed_.stop_listening();
     shelver_.finish();
     const auto has_left = [&] { return volunteer.has_taken_leave() && !has_unchecked_samples(volunteer); };
-    session_.client.run_until([&] { return has_left() || !session_.plan().under_way(); }, kLongestLeave);
+    session_.client.run_until([&] { return has_left() || !session_.is_under_way(); }, kLongestLeave);
     session_.client.run_until([&] { return shelver_.is_done() || feed_.empty(); }, kLongestShelving);
     const ReceiverReport report = feed_.report();
-    const bool is_whole = session_.plan().state == RunState::done;
+    const bool is_whole = session_.is_run_done();
     const bool is_spent = is_whole || (report.unlogged_bytes == 0 && !has_unchecked_samples(volunteer));
     if (is_spent && report.kept_bytes == 0) return folder_.remove();
     if (report.unlogged_bytes > 0 && !is_whole) {

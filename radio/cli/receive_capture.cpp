@@ -87,7 +87,7 @@ int receive_capture(const ReceiveOptions& options) {
   tell_place();
   const Plan& plan = view.plan();
   const bool is_cut_short =
-      (!is_all_logged() || intake.interrupted()) && plan.state != RunState::done && acked() < plan.options.rounds;
+      (!is_all_logged() || intake.interrupted()) && !session.is_run_done() && acked() < plan.options.rounds;
   session.report_end();
   if (is_cut_short) {
     throw Failure(
