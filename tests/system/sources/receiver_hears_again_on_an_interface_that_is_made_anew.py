@@ -31,7 +31,7 @@ def plug():
 with Lab() as c:
     plug()
     c.cluster(3)
-    write_graph(c, RECEIVE.replace("127.0.0.1:$PORT", f"{GROUP}:7148 --interface eth1"))
+    write_graph(c, RECEIVE.replace("127.0.0.1:$PORT", f"{GROUP}:7148 --interface eth1 --sender 0.0.0.0"))
     ok(c("submit", c.graph, "--machines", 3))
     digitiser = ToGroup(c)
     need(until(lambda: dish(c).get("acked", 0) > 2 * PER_SECOND, 60), "no samples")
