@@ -94,11 +94,9 @@ void KeptSamples::look_on(MachineId machine) {
     const auto read = [this, machine, name, id = stream.stream](ByteSpan span) {
       auto [pulled, samples] = pull(machine, id, span);
       const auto now = std::ranges::find(pulled.streams, id, &StreamNews::stream);
-      const auto is_whole = [&](const ByteSet& held) {
-        return held.runs().size() > kMostPulledRuns || pulled.given.covers(held.within(span));
-      };
-      if (now != pulled.streams.end() && !is_whole(now->held))
-        throw Failure("some of the samples on " + name + " cannot be read; see `tidelock status`");
+      const bool is_whole = now == pulled.streams.end() || now->held.runs().size() > kMostPulledRuns ||
+                            pulled.given.covers(now->held.within(span));
+      if (!is_whole) throw Failure("some of the samples on " + name + " cannot be read; see `tidelock status`");
       return samples;
     };
     streams_.push_back({stream.held, read});
