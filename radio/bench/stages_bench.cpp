@@ -41,6 +41,18 @@ void long_transform(benchmark::State& state) {
   time_rounds(state, rig, 1);
 }
 
+void made_spectra(benchmark::State& state) {
+  const Params params = {{"lag", 0}, {"channelised", true}, {"max_delay", 0}};
+  Rig rig(filter_bank_type(), {antenna_params(params), {kFrameBytes}, {kFrameBytes}});
+  time_rounds(state, rig, 1);
+}
+
+void split(benchmark::State& state) {
+  const std::vector<std::size_t> lanes(64, kFrameBytes);
+  Rig rig(split_type(), {{{"inputs", 16}, {"block", state.range(0)}}, {lanes.size() * kFrameBytes}, lanes});
+  time_rounds(state, rig, 1);
+}
+
 void kurtosis(benchmark::State& state) {
   Rig rig(filter_bank_type(), {antenna_params({{"lag", 0}, {"kurtosis", 10.0}}), {kFrameBytes}, {kFrameBytes}});
   time_rounds(state, rig, 1);
@@ -108,6 +120,8 @@ int main(int argc, char** argv) {
         ->Args({512, 4});
   }
   add("corner_turn", kScalarKernels, corner_turn);
+  add("split", kScalarKernels, split)->Arg(1)->Arg(16)->Arg(256);
+  add("made_spectra", kScalarKernels, made_spectra);
   benchmark::Initialize(&argc, argv);
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -12,6 +12,8 @@
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
+#include "radio/correlator/first_orders.hpp"
+#include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/iers.hpp"
 #include "radio/correlator/layout_file.hpp"
@@ -29,6 +31,9 @@ struct Options {
   std::size_t inputs = 0;
   double radius_m = 500;
   std::string layout;
+  std::vector<double> bands;
+  bool has_frequency = false;
+  double most_delay_loss_percent = 2;
   std::optional<radio::LayoutFrame> frame;
   Texts site;
   std::optional<double> dish_m;
@@ -40,6 +45,7 @@ struct Options {
   Texts centre;
   std::string schedule;
   std::string gains;
+  std::string orders;
   radio::Notes notes = radio::Notes::doubted;
   std::optional<double> flag_silent_s;
   bool simulate = false;
@@ -74,6 +80,34 @@ void check_real_array(const Options& options, const radio::LayoutFile& file) {
   radio::insist(lacks.empty(), fmt::format("say {}", fmt::join(lacks, "; and ")));
 }
 
+// One number is a count: no band's frequency is so low.
+void plan_bands(const std::vector<double>& bands, bool has_frequency, radio::Design& design) {
+  radio::Observation& first = design.observation;
+  if (bands.size() == 1 && bands[0] >= 1 && bands[0] <= radio::kMaxBands && bands[0] == std::floor(bands[0])) {
+    while (design.bands() < static_cast<std::size_t>(bands[0]))
+      design.higher_bands_hz.push_back(first.frequency_hz + static_cast<double>(design.bands()) * first.bandwidth_hz);
+  } else if (!bands.empty()) {
+    radio::insist(!has_frequency, "give --bands a count and the first's --frequency, or else all their frequencies");
+    first.frequency_hz = bands[0];
+    design.higher_bands_hz.assign(bands.begin() + 1, bands.end());
+  }
+}
+
+void check_made_spectra(const Options& options, const radio::Design& design, const radio::Correlator& correlator) {
+  std::vector<double> delays_s;
+  for (const radio::Station& antenna : design.layout) {
+    for (const radio::SignalDelay& late : std::span(antenna.late).first(design.polarisations))
+      delays_s.push_back(late.delay_s);
+  }
+  const auto [least, most] = std::ranges::minmax(delays_s);
+  const double percent = 100 * radio::loss_of_made_spectra(correlator, most - least);
+  radio::insist(percent <= options.most_delay_loss_percent,
+                fmt::format("in channels of {:g} Hz, a delay could cost a baseline {:.1f}% of its flux; take each "
+                            "channel for one of the --bands, or if your fields keep the delays short, give "
+                            "--most-delay-loss {}",
+                            correlator.channel_width_hz(), percent, std::ceil(percent)));
+}
+
 void plan_array(const Options& options, radio::Design& design) {
   radio::insist(!options.layout.empty() || options.inputs != 0, "give --inputs N, or --layout FILE");
   const std::optional<radio::Site> site = parse_site(options.site);
@@ -102,11 +136,12 @@ void plan_array(const Options& options, radio::Design& design) {
                                              : radio::FeedAngles{options.feed_angles[0], options.feed_angles[1]};
   // The simulated feeds do not turn against the sky.
   design.mount = !options.mount.empty() ? options.mount : options.simulate ? "equatorial" : "alt-az";
+  plan_bands(options.bands, options.has_frequency, design);
   options.products.apply(design);
   radio::complete(design, options.days);
   if (options.gains.empty()) return;
   design.gains = radio::parse_gains(read_file(options.gains), options.gains, design.input_names(),
-                                    design.transform().channels, options.notes);
+                                    design.bands() * design.transform().channels, options.notes);
 }
 
 void plan_sky(const Options& options, radio::Design& design) {
@@ -170,13 +205,20 @@ int print_graph(const Options& options) {
   radio::Design design = options.design;
   design.flag_silent_s = options.flag_silent_s ? *options.flag_silent_s : default_flag_silent_s(design.source);
   plan_array(options, design);
+  if (!options.orders.empty()) {
+    radio::obey_from_the_start(
+        options.orders, [](const std::string& path) { return read_file(path); }, radio::Lasting::until_replaced,
+        design);
+  }
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
   const std::string refusal = why_receiver_is_refused(Source::from_command(design.source));
   radio::insist(refusal.empty(), refusal);
+  radio::insist(!options.record || options.orders.empty(), "a recording takes no orders; give them to its guests");
   if (options.record) return fmt::print("{}", radio::write_recording(design)), 0;
   const Graph graph = options.products.write(design, catalog);
   const auto correlator = radio::Correlator::in(graph);
+  if (design.is_channelised) check_made_spectra(options, design, correlator);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(graph.text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);
@@ -219,13 +261,35 @@ void define_array(CLI::App& app, Options& options) {
       ->expected(2)
       ->type_name("X,Y");
   app.add_option("--frequency", design.observation.frequency_hz, "In Hz: the band's middle, or with --real its foot")
-      ->capture_default_str();
+      ->capture_default_str()
+      ->each([&options](const std::string&) { options.has_frequency = true; });
   app.add_option("--bandwidth", design.observation.bandwidth_hz, "In Hz")->capture_default_str();
   app.add_flag("--real", design.real, "The antennas sample real voltages, at twice the bandwidth");
   app.add_option("--gains", options.gains, "A file with lines of ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
+  app.add_option("--orders", options.orders, "A file of `correct` and `gains`, which hold from the first round")
+      ->type_name("FILE");
   app.add_flag_callback(
       "--ignore-notes", [&options] { options.notes = radio::Notes::ignored; },
       "The comments and other columns of the layout, schedule and gains say nothing of their order or units");
+}
+
+void define_streams(CLI::App& app, Options& options) {
+  radio::Design& design = options.design;
+  app.add_option("--bands", options.bands, "How many lie side by side, from --frequency up; or each one's frequency")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("N|HZ,HZ,...");
+  app.add_option("--board-inputs", design.boarding.inputs, "How many inputs share a stream, and so a feed")
+      ->capture_default_str();
+  app.add_option("--board-bands", design.boarding.bands, "How many bands do; by default, all");
+  app.add_option("--packet-samples", design.boarding.packet_samples,
+                 "How many samples a board's packet has of each input and band; by default, a round's");
+  auto* channelised =
+      app.add_flag("--channelised", design.is_channelised, "The antennas send spectra of --channels, not voltages");
+  app.add_option("--most-delay-loss", options.most_delay_loss_percent, "Of its flux, that this may cost a baseline")
+      ->type_name("PERCENT")
+      ->capture_default_str()
+      ->needs(channelised);
 }
 
 void define_night(CLI::App& app, Options& options) {
@@ -311,6 +375,7 @@ void define_graph(CLI::App& app, Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   define_array(app, *options);
+  define_streams(app, *options);
   define_night(app, *options);
   define_graph(app, *options);
   return [options] { return print_graph(*options); };

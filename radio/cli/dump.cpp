@@ -39,6 +39,8 @@ struct Antenna {
 
 std::vector<Antenna> choose_antennas(const Options& options, const Plan& plan, const Graph& graph, Rounds span) {
   const auto correlator = radio::Correlator::in(graph);
+  radio::insist(correlator.boards.empty() && !correlator.is_channelised,
+                "only voltages of one input and band in each feed can be dumped; `pin` the span, and `read --feed` it");
   const std::vector<std::string> names = correlator.input_names();
   std::set<std::size_t> chosen;
   for (const std::string& name : options.antennas) {

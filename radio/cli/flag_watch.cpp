@@ -21,9 +21,10 @@ bool FlagWatch::is_spared() {
 bool FlagWatch::is_noted_in(const Plan& plan) const {
   const auto note = std::ranges::find(plan.source_notes, correlator_.control,
                                       [&](const auto& entry) { return plan.logs.at(entry.first).name; });
+  const std::vector<std::string> all = correlator_.feed_names();
   return note == plan.source_notes.end() || std::ranges::any_of(feeds_, [&](const std::string& feed) {
-           const auto input = std::ranges::find(correlator_.inputs, feed, &radio::Input::name);
-           return input != correlator_.inputs.end() && radio::Attendant::is_noted(*input, note->second, correlator_);
+           const std::size_t place = std::ranges::find(all, feed) - all.begin();
+           return place < all.size() && radio::Attendant::is_noted(place, all.size(), note->second);
          });
 }
 

@@ -23,7 +23,7 @@ struct FrameFlags {
 
   Graph load() const { return graph_file.empty() ? Graph() : load_graph(graph_file).graph; }
   std::size_t round_bytes(const Graph& graph) const {
-    return graph_file.empty() ? frame_bytes : radio::Correlator::in(graph).transform.frame_bytes;
+    return graph_file.empty() ? frame_bytes : radio::Correlator::in(graph).feed_bytes();
   }
 };
 

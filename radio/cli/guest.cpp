@@ -12,13 +12,21 @@ namespace {
 
 void check_host(const Graph& graph, const Graph& host) {
   if (!radio::Correlator::is_in(graph) || !radio::Correlator::is_in(host)) return;
-  const std::vector<std::string> antennas = radio::Correlator::in(graph).input_names();
+  const std::vector<std::string> antennas = radio::Correlator::in(graph).feed_names();
   if (std::ranges::find_first_of(graph.feeds, antennas, {}, &LogSpec::name) == graph.feeds.end()) return;  // Simulated.
   const auto band_of = [](const Graph& each) {
     const auto correlator = radio::Correlator::in(each);
     const radio::Observation& observation = correlator.observation;
-    return fmt::format("--frequency {} --bandwidth {}{} --start {:%FT%T}", observation.frequency_hz,
-                       observation.bandwidth_hz, correlator.real ? " --real" : "", fmt::gmtime(observation.start));
+    std::string band =
+        fmt::format("--frequency {} --bandwidth {}{} --start {:%FT%T}", observation.frequency_hz,
+                    observation.bandwidth_hz, correlator.real ? " --real" : "", fmt::gmtime(observation.start));
+    if (correlator.bands() > 1)
+      band += fmt::format(", further bands at {}", fmt::join(correlator.higher_bands_hz, ","));
+    if (correlator.is_channelised) band += fmt::format(" --channelised --channels {}", correlator.transform.channels);
+    if (correlator.boards.empty()) return band;
+    const radio::Shape& shape = correlator.boards[0].shape;
+    return band + fmt::format(" --board-inputs {} --board-bands {} --packet-samples {}", shape.inputs, shape.bands,
+                              shape.block);
   };
   if (const std::string ours = band_of(graph), theirs = band_of(host); ours != theirs)
     throw BadInput(fmt::format("those feeds were recorded with {}, and the graph was written for {}", theirs, ours));

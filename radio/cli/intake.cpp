@@ -61,6 +61,7 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
 
 void Intake::Survey::take(const radio::Datagram& datagram) {
   if (const auto samples = selector.take(datagram, tally)) reached = samples->end(), bytes += samples->size;
+  while (selector.format().has_more_parts()) bytes += selector.format().next_part().size;
 }
 
 void Intake::survey() {

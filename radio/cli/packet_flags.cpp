@@ -1,11 +1,14 @@
 #include "radio/cli/packet_flags.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <regex>
 
 #include "linux/streams/stream_places.hpp"
 #include "radio/cli/udp.hpp"
 #include "radio/correlator/utc.hpp"
+#include "radio/packets/own_packets.hpp"
 #include "radio/packets/vdif_packets.hpp"
 
 namespace tidelock::cli {
@@ -70,8 +73,8 @@ radio::Declaration PacketFlags::declaration() const {
 }
 
 void PacketFlags::add_to(CLI::App& app) {
-  app.add_option("--format", format, "Of the packets: vdif, or spead from a MeerKAT digitiser")
-      ->check(CLI::IsMember({"vdif", "spead"}).description(""))
+  app.add_option("--format", format, "Of the packets: vdif, spead from a MeerKAT digitiser, or a plugin's FILE.so")
+      ->check(is_packet_format())
       ->capture_default_str();
   auto* live =
       app.add_option("--listen", listen, "Where they come to; a multicast group is joined, and GROUP+7 is eight")
@@ -94,6 +97,7 @@ void PacketFlags::add_to(CLI::App& app) {
   app.add_option("--hold", hold_s, "Seconds of samples to keep while the cluster cannot take them")
       ->check(CLI::Range(0.001, 86400.0))
       ->capture_default_str();
+  vdif.board.add_to(app);
   vdif.add_to(app);
   app.get_option("--max-gap")->description("The most seconds to flag on the word of time stamps alone");
   for (const char* name : {"--thread", "--channel", "--twos-complement", "--symmetric", "--sideband", "--band-edge",
@@ -137,7 +141,20 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(radio::VdifOptions s
   std::unique_ptr<radio::Depacketiser> depacketiser;
   // With no correlator to say, VDIF is taken for complex until its packets do: that errs towards holding more.
   double sample_bytes = stream.choice.real == true ? 1 : 2;
-  if (format == "spead") {
+  auto samples_per_s = static_cast<double>(stream.sample_rate);
+  const radio::Shape& shape = stream.shape;
+  if (round_bytes % (shape.lanes() * shape.block * sizeof(radio::Sample)) != 0)
+    throw BadInput(fmt::format("the shape does not divide the feed's frames of {} bytes", round_bytes));
+  if (shape.lanes() > 1 && (format == "spead" || stream.choice.channel != 0))
+    throw BadInput(
+        "a board takes every channel of its VDIF, or packets that a plugin reads; give no --channel, and no SPEAD");
+  if (format.ends_with(".so")) {
+    if (!stream.start) throw BadInput("say when round 0 is, with --start");
+    samples_per_s = stream.samples_per_s != 0 ? stream.samples_per_s : samples_per_s * sample_bytes / 2;
+    sample_bytes = sizeof(radio::Sample);
+    depacketiser =
+        std::make_unique<radio::OwnDepacketiser>(load_packet_format(format), shape, *stream.start, samples_per_s);
+  } else if (format == "spead") {
     radio::MeerkatOptions options = resolve_meerkat(*this, stream);
     options.needs_first_sample = stream.needs_start;
     if (needs_origin && !options.first_sample)
@@ -149,7 +166,7 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(radio::VdifOptions s
     depacketiser = std::make_unique<radio::VdifDepacketiser>(stream, pcap.empty());
   }
   const radio::SequencerOptions sequence{
-      .bytes_per_s = static_cast<double>(stream.sample_rate) * sample_bytes,
+      .bytes_per_s = samples_per_s * sample_bytes * static_cast<double>(shape.lanes()),
       .end = stream.until ? radio::position_of_round(*stream.until, round_bytes) : radio::kFar,
       .patience = from_seconds(patience_s),
       .hold = from_seconds(hold_s),

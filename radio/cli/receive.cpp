@@ -29,6 +29,7 @@ Action define(CLI::App& app) {
   options->cluster.add_to(app);
   const char* stream = std::getenv(kStreamVariable);  // NOLINT(*mt-unsafe)
   app.add_option("node", options->node, "The input node")
+      ->each([options](const std::string& feed) { options->packets.vdif.board.feed = feed; })
       ->required(stream == nullptr && SourceEnvironment::of_this_process() == nullptr);
   app.add_flag("--json", options->json, "Print the counts of packets each second");
   options->packets.add_to(app);

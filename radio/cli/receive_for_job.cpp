@@ -17,8 +17,9 @@ radio::VdifOptions stream_of(const PacketFlags& flags, const StreamJob& job) {
   radio::VdifOptions stream = flags.vdif.resolve({}, 0, job.frame_bytes);
   if (job.real) stream.choice.real = job.real;
   if (!stream.start) stream.start = job.start;
-  if (stream.sample_rate == 0 && job.real)
-    stream.sample_rate = std::llround(job.rate * job.frame_bytes / (*job.real ? 1 : 2));
+  if (stream.sample_rate != 0 || !job.real) return stream;
+  stream.samples_per_s = job.rate * job.frame_bytes / static_cast<double>(stream.shape.lanes() * sizeof(radio::Sample));
+  stream.sample_rate = std::llround(stream.samples_per_s * (*job.real ? 2 : 1));
   return stream;
 }
 

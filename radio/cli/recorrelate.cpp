@@ -4,7 +4,9 @@
 #include "cli/command.hpp"
 #include "core/checksum.hpp"
 #include "linux/cluster/described_run.hpp"
+#include "linux/os/fd.hpp"
 #include "radio/cli/product_flags.hpp"
+#include "radio/correlator/first_orders.hpp"
 #include "radio/correlator/redesign.hpp"
 
 namespace tidelock::cli {
@@ -17,6 +19,7 @@ struct Options {
   ProductFlags products;
   std::vector<std::string> antennas;
   std::vector<std::string> centres;
+  std::string orders;
   bool no_orders = false;
   std::size_t outputs = 1;
 };
@@ -32,6 +35,10 @@ radio::Design design_for(const Options& options, const DescribedRun& run) {
   design.machines = hosts.size() > 1 ? hosts.size() : 0;
   design.outputs = options.outputs;
   options.products.apply(design);
+  if (!options.orders.empty()) {
+    radio::obey_from_the_start(
+        options.orders, [](const std::string& path) { return read_file(path); }, radio::Lasting::throughout, design);
+  }
   // Nobody waits for a replay's rounds one by one, and what is in its links when the input ends is lost.
   constexpr double kLatencyRounds = 4096;
   if (design.machines != 0) design.latency_s = kLatencyRounds * design.round_seconds();
@@ -110,6 +117,9 @@ Action define(CLI::App& app) {
   app.add_option("--centre", options->centres, "In place of the run's scans. Repeat it for a run at each of several")
       ->type_name("RA,DEC")
       ->allow_extra_args(false);
+  app.add_option("--orders", options->orders,
+                 "A file of `correct` and `gains`, whose values hold in place of the run's")
+      ->type_name("FILE");
   app.add_flag("--no-orders", options->no_orders, "Pass over the scans and corrections that were given to `operate`");
   app.add_option("--outputs", options->outputs, "How many sub-bands to save apart; 0 for as many as the machines need")
       ->capture_default_str();

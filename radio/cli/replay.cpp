@@ -1,9 +1,15 @@
-// What `replay` and `submit --after` must do for a correlator that has a control feed.
+// What `replay` and `submit --after` must do for a correlator that has a control feed, and `orders`, which reads the
+// same.
 #include <fmt/format.h>
 
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
 #include "cli/common/handover.hpp"
+#include "cli/common/succession.hpp"
+#include "linux/cluster/described_run.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/earlier_orders.hpp"
+#include "radio/correlator/first_orders.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -36,6 +42,36 @@ std::vector<InheritedList> inherit(const Graph& source, const std::vector<std::i
 }
 
 const Handover kHandover(radio::takes_orders, hand_over, orders_of, inherit, {"orders", "order_grid"});
+
+int print_orders(ClusterLocation cluster) {
+  const DescribedRun run = DescribedRun::at(cluster);
+  const std::string control = radio::Correlator::in(run.graph).control;
+  if (!radio::takes_orders(run.graph)) {
+    fmt::print("{}", fmt::join(radio::corrections_in_force(run.graph), ""));
+    return 0;
+  }
+  const OrdersSoFar so_far = orders_so_far(cluster, run.plan.name, kHandover);
+  const radio::LoggedOrders logged = radio::orders_of({.params = {{"orders", so_far.orders}}});
+  const Round round = so_far.status.logs.at(run.plan.find_log(control, true)).committed;
+  fmt::print("# In force at round {}\n{}", round,
+             fmt::join(radio::corrections_in_force(run.graph, &logged, round), ""));
+  const auto is_to_come = [&](const radio::LoggedOrder& order) {
+    return order.is_correction() && order.correction().from > round;
+  };
+  if (const auto count = std::ranges::count_if(logged, is_to_come); count > 0)
+    fmt::print("# {} more are logged for later rounds\n", count);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto cluster = std::make_shared<ClusterOptions>();
+  cluster->add_to(app);
+  app.footer("`correlator --orders` and `recorrelate --orders` read what it prints.");
+  return [cluster] { return print_orders(*cluster); };
+}
+
+const Command kCommand(Group::radio, "orders", "Print the gains and delays that are in force, as a file of orders",
+                       define);
 
 }  // namespace
 }  // namespace tidelock::cli

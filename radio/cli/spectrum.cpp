@@ -107,6 +107,9 @@ class ArrayPage {
                         {"missing", own.share(own.missing)},
                         {"saturated", own.share(own.saturated)}});
     }
+    json channels_hz;
+    for (std::size_t channel = 0; channel < spectrum.size(); ++channel)
+      channels_hz.push_back(correlator_.channel_hz(channel));
     const json all = {
         {"integration", last.index},
         {"unix_s", static_cast<double>(correlator_.observation.start) +
@@ -117,6 +120,7 @@ class ArrayPage {
         {"intent", radio::kIntents.at(static_cast<std::size_t>(last.scan.intent))},
         {"first_hz", correlator_.channel_hz(0)},
         {"step_hz", correlator_.channel_width_hz()},
+        {"channels_hz", channels_hz},
         {"spectrum", spectrum},
         {"own_spectrum", own_spectrum},
         {"inputs", inputs}};

@@ -22,6 +22,12 @@ CLI::Option* add_live(CLI::App& app, VdifFlags& flags) {
                       "It is no recording, so with a date before round 0 it is silent");
 }
 
+void refuse_boards(const Graph& graph) {
+  if (radio::Correlator::is_in(graph) && !radio::Correlator::in(graph).boards.empty())
+    throw BadInput(
+        "a recording gives one input in one band, and this graph's feeds are boards; `receive` their packets");
+}
+
 // The frames do not wait for the cluster, and go on whatever becomes of the watch.
 void convert_as_attended_source(radio::VdifOptions stream, const Graph& graph, const SourceJob& job) {
   FlagWatch watch(radio::Correlator::in(graph), job.feeds);
@@ -42,6 +48,7 @@ void convert_as_attended_source(radio::VdifOptions stream, const Graph& graph, c
 
 int print_frames(const Options& options) {
   const Graph graph = options.frames.load();
+  refuse_boards(graph);
   radio::VdifOptions stream = options.vdif.resolve(graph, options.frames.from, options.frames.round_bytes(graph));
   // While it passes over what the log has, this is all that shows that its antenna is not silent.
   std::int64_t skipped_to = 0;
@@ -86,6 +93,7 @@ FeedFormat::Open define_feed(CLI::App& app) {
   return [flags, chosen](ClientSession& session, LogId feed, Rounds wanted) -> std::unique_ptr<Decoder> {
     if (!*chosen) return nullptr;
     const Graph graph = session.graph();
+    refuse_boards(graph);
     const LogLayout& log = session.view().plan().logs[feed];
     radio::VdifOptions options = flags->resolve(graph, wanted.first, log.frame_bytes);
     // A source has no next file, and nobody to read its exit code.

@@ -48,6 +48,7 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
   radio::VdifOptions resolved = options;
   resolved.from = from;
   resolved.round_bytes = round_bytes;
+  resolved.shape = board.resolve(graph);
   if (!start.empty()) resolved.start = radio::parse_utc(start);
   if (!radio::Correlator::is_in(graph)) return resolved;
 
@@ -55,6 +56,7 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
   resolved.choice.real = correlator.real;
   if (correlator.flag_silent_s > 0) resolved.flag_silent = from_seconds(correlator.flag_silent_s);
   if (!resolved.start) resolved.start = correlator.observation.start;
+  if (resolved.sample_rate == 0) resolved.samples_per_s = correlator.observation.bandwidth_hz;
   if (resolved.sample_rate == 0)
     resolved.sample_rate = std::llround(correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1));
   return resolved;

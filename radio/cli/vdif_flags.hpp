@@ -3,6 +3,7 @@
 
 #include "cli/command_line.hpp"
 #include "graph/graph.hpp"
+#include "radio/cli/board_flags.hpp"
 #include "radio/vdif/vdif_converter.hpp"
 
 namespace tidelock::cli {
@@ -14,6 +15,7 @@ CLI::Validator as_whole_hertz();
 struct VdifFlags {
   radio::VdifOptions options;
   std::string start;
+  BoardFlags board;  // For packets. add_to() leaves it out.
 
   std::vector<CLI::Option*> add_to(CLI::App& app);
   // What the flags leave open is taken from the graph's correlator, if it has one. Throws BadInput.

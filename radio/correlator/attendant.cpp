@@ -20,17 +20,18 @@ void Attendant::observe(Progress progress) {
   if (!control_ || control_->refused_at())
     control_ = open_(correlator_.control, progress_.acked.at(correlator_.control));
 
-  for (const Input& input : correlator_.inputs) {
-    const auto acked = progress_.acked.find(input.name);
+  const std::vector<std::string> feeds = correlator_.feed_names();
+  for (std::size_t place = 0; place < feeds.size(); ++place) {
+    const std::string& name = feeds[place];
+    const auto acked = progress_.acked.find(name);
     if (acked == progress_.acked.end()) continue;
-    const Round flagged = progress_.flagged[input.name];
+    const Round flagged = progress_.flagged[name];
     Antenna& antenna =
         antennas_
-            .try_emplace(input.name,
-                         Antenna{.acked = acked->second, .first_acked = acked->second, .first_flagged = flagged})
+            .try_emplace(name, Antenna{.acked = acked->second, .first_acked = acked->second, .first_flagged = flagged})
             .first->second;
-    if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
-    antenna.may_be_inherited = is_noted(input, note_, correlator_) && flagged > 0 &&
+    if (progress_.catching_up.contains(name)) antenna.heard_at = progress_.now;
+    antenna.may_be_inherited = is_noted(place, feeds.size(), note_) && flagged > 0 &&
                                acked->second + antenna.first_flagged <= antenna.first_acked + flagged + least_run();
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
@@ -52,17 +53,17 @@ void Attendant::observe(Progress progress) {
   }
 }
 
-bool Attendant::is_noted(const Input& input, std::string_view note, const Correlator& correlator) {
-  if (note.size() != (correlator.inputs.size() + 3) / 4) return true;
-  const std::size_t place = &input - correlator.inputs.data();
+bool Attendant::is_noted(std::size_t place, std::size_t feeds, std::string_view note) {
+  if (note.size() != (feeds + 3) / 4) return true;
   return (kDigits.find(note[place / 4]) >> place % 4 & 1) != 0;
 }
 
 std::string Attendant::note() const {
   if (limit_ == 0s || antennas_.empty()) return {};
-  std::vector<std::size_t> digits((correlator_.inputs.size() + 3) / 4);
-  for (std::size_t input = 0; input < correlator_.inputs.size(); ++input) {
-    const auto found = antennas_.find(correlator_.inputs[input].name);
+  const std::vector<std::string> feeds = correlator_.feed_names();
+  std::vector<std::size_t> digits((feeds.size() + 3) / 4);
+  for (std::size_t input = 0; input < feeds.size(); ++input) {
+    const auto found = antennas_.find(feeds[input]);
     if (found == antennas_.end()) continue;
     const Antenna& antenna = found->second;
     const bool has_own_flags = antenna.flag_up_to > 0 && antenna.acked <= antenna.flag_up_to;

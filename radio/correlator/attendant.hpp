@@ -33,7 +33,7 @@ class Attendant {
   void advance();                                                // Call it after that, and when a writer has news.
 
   // One of the correlator's inputs. Without a note, any of them may have been flagged.
-  static bool is_noted(const Input& input, std::string_view note, const Correlator& correlator);
+  static bool is_noted(std::size_t place, std::size_t feeds, std::string_view note);
 
  private:
   struct Antenna {

@@ -87,10 +87,10 @@ Round Controller::pace(Round first) const {
   const Round most_lead = 1 + static_cast<Round>(kMostLeadS / correlator_.round_seconds());
   Round slowest = kForever;
   Round furthest = 0;
-  for (const Input& input : correlator_.inputs) {
-    const auto acked = progress_.acked.find(input.name);
-    if (acked == progress_.acked.end() || missing_.contains(input.name)) continue;
-    const Round lead = new_flags_.contains(input.name) ? std::min(new_flags_.at(input.name), most_lead) : 0;
+  for (const std::string& name : correlator_.feed_names()) {
+    const auto acked = progress_.acked.find(name);
+    if (acked == progress_.acked.end() || missing_.contains(name)) continue;
+    const Round lead = new_flags_.contains(name) ? std::min(new_flags_.at(name), most_lead) : 0;
     slowest = std::min(slowest, acked->second + lead);
     furthest = std::max(furthest, acked->second);
   }
@@ -210,8 +210,8 @@ bool Controller::must_wait(const Unconfirmed& order) const {
 std::optional<Round> Controller::present(const Progress& then) const {
   std::vector<Round> rounds;
   std::vector<Round> sampling;
-  for (const Input& input : correlator_.inputs) {
-    const auto acked = then.acked.find(input.name);
+  for (const std::string& name : correlator_.feed_names()) {
+    const auto acked = then.acked.find(name);
     if (acked == then.acked.end()) continue;
     const auto& [feed, round] = *acked;
     if (missing_.contains(feed)) continue;

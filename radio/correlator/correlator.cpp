@@ -6,6 +6,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/suggest.hpp"
 #include "radio/correlator/layout.hpp"
 #include "radio/correlator/recording.hpp"
 #include "radio/stages/filter_bank.hpp"
@@ -14,37 +15,45 @@
 namespace tidelock::radio {
 namespace {
 
-// Follows first inputs upstream, through any stages of the user's own, to a source.
-NodeId origin_of(const Graph& graph, NodeId node) {
-  for (std::size_t hops = 0; hops < graph.nodes.size() && !graph.nodes[node].inputs.empty(); ++hops) {
-    node = graph.links[graph.nodes[node].inputs[0]].from;
-  }
-  return node;
-}
-
 bool is_filter_bank(const NodeSpec& node) { return node.stage == "filter_bank"; }
 
-void read_inputs(const Graph& graph, Correlator& correlator) {
-  correlator.inputs.resize(std::ranges::count_if(graph.nodes, is_filter_bank));
+bool is_of_first_band(const NodeSpec& node) { return is_filter_bank(node) && band_of({node.params}) == 0; }
+
+void read_bands_and_boards(const Graph& graph, Correlator& correlator) {
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
     const NodeSpec& node = graph.nodes[id];
-    if (!is_filter_bank(node)) continue;
+    if (node.stage == "split" && !node.from_plugin)
+      correlator.boards.push_back({graph.nodes[graph.links[node.inputs[0]].from].name, shape_of(setup_of(graph, id))});
+    if (!is_filter_bank(node) || is_of_first_band(node)) continue;
+    const Setup setup = {node.params};
+    correlator.higher_bands_hz.resize(std::max(correlator.higher_bands_hz.size(), band_of(setup)));
+    correlator.higher_bands_hz[band_of(setup) - 1] = setup.get<double>("frequency");
+  }
+}
+
+void read_inputs(const Graph& graph, Correlator& correlator) {
+  correlator.inputs.resize(std::ranges::count_if(graph.nodes, is_of_first_band));
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    const NodeSpec& node = graph.nodes[id];
+    if (!is_of_first_band(node)) continue;
     const Setup setup = setup_of(graph, id);
     const std::size_t input = setup.get("input");
     if (input >= correlator.inputs.size() || !correlator.inputs[input].name.empty()) {
       throw BadInput(fmt::format("'{}' has input {}; number the filter banks 0, 1, 2, ...", node.name, input));
     }
-    correlator.inputs[input] = {graph.nodes[origin_of(graph, id)].name, id, position_of(setup),
+    correlator.inputs[input] = {input_of(graph, node), id, position_of(setup),
                                 static_cast<std::uint16_t>(known_as(setup)), value_or(setup, "delay_rate", 0.0)};
     correlator.observation = Observation::from(setup);
     correlator.real = setup.get<bool>("real");
     const std::size_t channels = transform_channels(setup);
     const Zoom zoom = zoom_of(setup);
     correlator.transform = {setup.input_bytes[0], channels, zoom.first, zoom.count};
-    correlator.gain_channels = order_grid(setup).channels;
+    correlator.gain_channels = order_grid(setup).channels * correlator.bands();
+    correlator.is_channelised = is_channelised(setup);
     correlator.keeps_rates = setup.params.contains("scan_step");
     correlator.taps = setup.get("taps");
-    correlator.held_back = setup.get("max_delay") + (correlator.taps - 1) * channels / 2;
+    correlator.held_back =
+        correlator.is_channelised ? 0 : setup.get("max_delay") + (correlator.taps - 1) * channels / 2;
     if (node.inputs.size() > 1) correlator.control = graph.nodes[graph.links[node.inputs[1]].from].name;
   }
 }
@@ -118,6 +127,15 @@ void read_beam(const Graph& graph, const LogSpec& output, Correlator& correlator
 
 }  // namespace
 
+// Follows first inputs upstream, through any stages of the user's own, to a source.
+std::string input_of(const Graph& graph, const NodeSpec& filter_bank) {
+  if (std::string name = value_or({filter_bank.params}, "called", std::string()); !name.empty()) return name;
+  const NodeSpec* node = &filter_bank;
+  for (std::size_t hops = 0; hops < graph.nodes.size() && !node->inputs.empty(); ++hops)
+    node = &graph.nodes[graph.links[node->inputs[0]].from];
+  return node->name;
+}
+
 Beam beam_in(const Graph& graph, const LogSpec& output) {
   const LinkId link = graph.nodes[output.node].inputs[0];
   const NodeSpec& former = graph.nodes[graph.links[link].from];
@@ -142,6 +160,7 @@ Correlator Correlator::in(const Graph& graph, const std::string& output) {
   if (!is_in(graph))
     throw BadInput(fmt::format("graph '{}' is no correlator; `tidelock correlator` writes one", graph.name));
   Correlator correlator;
+  read_bands_and_boards(graph, correlator);
   read_inputs(graph, correlator);
   for (const LogSpec& log : graph.outputs) {
     if (holds_beam(graph, log)) read_beam(graph, log, correlator);
@@ -153,8 +172,9 @@ Correlator Correlator::in(const Graph& graph, const std::string& output) {
     correlator.outputs.push_back(log.name);
     if (!chosen && (output.empty() || output == log.name)) chosen = correlator;
   }
-  insist(correlator.first_channel + correlator.output_channels == correlator.transform.kept,
-         fmt::format("give the engines all {} channels", correlator.transform.kept));
+  const std::size_t channels = correlator.bands() * correlator.transform.kept;
+  insist(correlator.first_channel + correlator.output_channels == channels,
+         fmt::format("give the engines all {} channels", channels));
   if (!chosen) throw BadInput(fmt::format("the visibilities are in {}", fmt::join(correlator.outputs, ", ")));
   chosen->outputs = correlator.outputs;
   return *chosen;
@@ -173,9 +193,23 @@ std::size_t Correlator::input_named(const std::string& name) const {
   return input;
 }
 
+const Board& Correlator::board_named(const std::string& name) const {
+  const auto board = std::ranges::find(boards, name, &Board::name);
+  if (board == boards.end())
+    throw BadInput(fmt::format("there is no board '{}'; {}", name, suggest(name, feed_names())));
+  return *board;
+}
+
 std::vector<std::string> Correlator::input_names() const {
   std::vector<std::string> names;
   for (const Input& input : inputs) names.push_back(input.name);
+  return names;
+}
+
+std::vector<std::string> Correlator::feed_names() const {
+  if (boards.empty()) return input_names();
+  std::vector<std::string> names;
+  for (const Board& board : boards) names.push_back(board.name);
   return names;
 }
 
@@ -185,8 +219,9 @@ std::string Correlator::antenna_name(std::size_t antenna) const {
 }
 
 double Correlator::channel_hz(std::size_t channel) const {
-  return observation.frequency_hz +
-         static_cast<double>(transform.first_kept + first_channel + channel) * channel_width_hz() -
+  const std::size_t number = first_channel + channel;
+  return band_hz(number / transform.kept) +
+         static_cast<double>(transform.first_kept + number % transform.kept) * channel_width_hz() -
          (real ? 0 : observation.bandwidth_hz / 2);
 }
 

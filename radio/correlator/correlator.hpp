@@ -4,6 +4,7 @@
 
 #include "core/round_set.hpp"
 #include "graph/graph.hpp"
+#include "radio/correlator/boards.hpp"
 #include "radio/correlator/feed_angles.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/correlator/transform.hpp"
@@ -12,8 +13,8 @@
 namespace tidelock::radio {
 
 struct Input {
-  std::string name;  // Of the node that the voltages come from.
-  NodeId filter_bank = 0;
+  std::string name;        // Unless it is on a board, that of the node that the voltages come from.
+  NodeId filter_bank = 0;  // Of the first band.
   Vector position = {};
   std::optional<std::uint16_t> known_as;  // By corrections; otherwise, by its place.
   double delay_rate = 0;                  // The layout's.
@@ -35,8 +36,15 @@ struct Correlator {
   static Correlator that_made(const Label& label, const Graph& graph);  // Or else as in().
   static bool is_in(const Graph& graph);
 
-  std::size_t input_named(const std::string& name) const;  // Throws BadInput.
+  std::size_t input_named(const std::string& name) const;   // Throws BadInput.
+  const Board& board_named(const std::string& name) const;  // Likewise.
   std::vector<std::string> input_names() const;
+  std::vector<std::string> feed_names() const;  // The boards', or else the inputs'.
+  std::size_t feed_bytes() const { return transform.frame_bytes * (boards.empty() ? 1 : boards[0].shape.lanes()); }
+  std::size_t bands() const { return 1 + higher_bands_hz.size(); }
+  double band_hz(std::size_t band) const { return band == 0 ? observation.frequency_hz : higher_bands_hz[band - 1]; }
+  // The bands that the output has, or has a part of. Each has as many of its channels.
+  std::size_t output_bands() const { return divide_up(output_channels, transform.kept); }
   std::size_t antennas() const { return inputs.size() / polarisations; }
   std::string antenna_name(std::size_t antenna) const;
   ScanClock clock() const { return {observation, round_seconds(), integration_rounds, scan_step}; }
@@ -53,13 +61,16 @@ struct Correlator {
   // Those that a run must save to have the integrations that begin within a span of the antennas' rounds.
   Rounds output_rounds(Rounds sampled) const;
 
-  Observation observation;
+  Observation observation;  // In the first band.
+  std::vector<double> higher_bands_hz;
   bool real = false;
+  bool is_channelised = false;
   Transform transform;
-  std::size_t gain_channels = 0;  // Into which corrections divide the band.
+  std::size_t gain_channels = 0;  // Into which corrections divide all the bands together.
   std::size_t taps = 0;
   std::size_t held_back = 0;  // Samples, by the filter banks.
   std::vector<Input> inputs;  // Each antenna's polarisations in a row.
+  std::vector<Board> boards;
   std::size_t polarisations = 1;
   std::string mount;
   std::string telescope;         // Empty if it has no name.
@@ -76,7 +87,7 @@ struct Correlator {
 
   std::vector<std::string> outputs;  // In order of frequency. The rest is of one of them.
   std::string output;
-  std::size_t first_channel = 0;
+  std::size_t first_channel = 0;  // Counted through all the bands.
   std::size_t output_channels = 0;
   std::uint32_t design = 0;  // As its labels have it.
   std::size_t frame_bytes = 0;
@@ -88,6 +99,8 @@ struct Correlator {
   std::vector<Engine> engines;
 };
 
+// The name of the input that a filter bank works on.
+std::string input_of(const Graph& graph, const NodeSpec& filter_bank);
 bool holds_beam(const Graph& graph, const LogSpec& output);
 Beam beam_in(const Graph& graph, const LogSpec& output);
 

@@ -29,16 +29,39 @@ void check_lines(const Design& design) {
          "to have every narrow signal flagged");
   const Observation& band = design.observation;
   const double foot_hz = band.frequency_hz - (design.real ? 0 : band.bandwidth_hz / 2);
+  const double top_hz = foot_hz + design.band_hz(design.bands() - 1) - band.frequency_hz + band.bandwidth_hz;
   for (std::size_t at = 0; at < design.kept_lines_hz.size(); at += 2) {
     const double low = design.kept_lines_hz[at];
     const double high = design.kept_lines_hz[at + 1];
-    insist(low <= high && std::isfinite(high - low) && high >= foot_hz && low <= foot_hz + band.bandwidth_hz,
+    insist(low <= high && std::isfinite(high - low) && high >= foot_hz && low <= top_hz,
            fmt::format("--keep-line {},{} is not in the band; give LOW,HIGH in Hz, within {} to {}", low, high, foot_hz,
-                       foot_hz + band.bandwidth_hz));
+                       top_hz));
   }
 }
 
+void check_bands(const Design& design) {
+  insist(design.bands() <= kMaxBands, fmt::format("give at most {} bands", kMaxBands));
+  for (std::size_t band = 1; band < design.bands(); ++band) {
+    insist(design.band_hz(band) > design.band_hz(band - 1) && design.band_hz(band) < 1e13,
+           "give the bands' frequencies in Hz, and in rising order");
+  }
+  insist(design.bands() == 1 || (!design.zoom && design.beams.empty() && design.array_stages.empty()),
+         "a zoom, a beam or an array stage needs a correlator of one band");
+  insist(!design.simulated || (design.boarding.inputs == 1 && design.boarding.bands == 0),
+         "a simulated sky has no feeds, and so no boards; rehearse those with `tidelock sky`");
+  insist(!design.is_channelised ||
+             (!design.real && !design.zoom && design.transform().cell_rounds() == 1 && design.beams.empty()),
+         "spectra that were made already keep their own channels, up to 4096 in a band, and make no beam; leave out "
+         "--real, --zoom, --frame and --beam, and when correlating again, --channels");
+  design.boards();
+}
+
 }  // namespace
+
+std::vector<Board> Design::boards() const {
+  if (simulated) return {};
+  return make_boards(boarding, input_names(), bands(), transform().frame_bytes / sizeof(Sample));
+}
 
 std::vector<std::string> Design::input_names() const {
   std::vector<std::string> names;
@@ -102,6 +125,7 @@ void complete(Design& design, std::size_t days) {
     insist(std::ranges::count(design.beams, beam.name, &Beam::name) == 1 && !beam.name.starts_with("visibilities"),
            fmt::format("the name '{}' is taken; give each beam its own", beam.name));
   }
+  check_bands(design);
   check_lines(design);
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
   insist(std::ranges::all_of(design.telescope, [](char c) { return c >= ' ' && c <= '~' && c != '\''; }),

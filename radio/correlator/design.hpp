@@ -5,6 +5,7 @@
 #include <tidelock/processor.hpp>
 
 #include "radio/correlator/beams.hpp"
+#include "radio/correlator/boards.hpp"
 #include "radio/correlator/layout.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/correlator/sky_model.hpp"
@@ -81,6 +82,13 @@ struct Design {
   std::uint32_t bound = 0;
   std::optional<double> latency_s;  // The sum of the delays on the longest path; see spans.hpp.
 
+  std::vector<double> higher_bands_hz;  // Beyond the observation's. Each is as wide, and has as many channels.
+  Boarding boarding;
+  bool is_channelised = false;  // The antennas send spectra.
+
+  std::size_t bands() const { return 1 + higher_bands_hz.size(); }
+  double band_hz(std::size_t band) const { return band == 0 ? observation.frequency_hz : higher_bands_hz[band - 1]; }
+  std::vector<Board> boards() const;
   std::vector<std::string> input_names() const;
   std::size_t layout_delay() const;  // The most that any antenna can have, by its place and its cables, in samples.
   // How far phases alone can move a beam from the centre of a scan, before it could lose 2% of its power.

@@ -37,7 +37,8 @@ Division divide_among_engines(const Design& design) {
   const std::size_t needed = engines_for_real_time(design);
   // Spare machines take their share of the bytes as shards. More engines would only make the links thinner.
   const std::size_t inputs = design.layout.size() * design.polarisations;
-  const std::size_t machines = needed <= inputs ? std::min(design.machines, inputs) : design.machines;
+  const std::size_t share = divide_up(design.machines, design.bands());
+  const std::size_t machines = needed <= inputs ? std::min(share, inputs) : share;
   const std::size_t engines = machines == 0 ? std::bit_ceil(needed) : divide_up(needed, machines) * machines;
   Division division = {channels, std::min(engines, channels)};
   // Each slice multiplies the links, so there are no more than keep an engine's traffic near the mean of the machines.
@@ -63,8 +64,13 @@ std::size_t outputs_needed(const Design& design) {
 
 Division divide(const Design& design) {
   Division division = divide_among_engines(design);
-  insist(design.outputs <= division.bands, fmt::format("give at most {} outputs, or more engines", division.bands));
-  division.outputs = design.outputs != 0 ? design.outputs : std::min(outputs_needed(design), division.bands);
+  const std::size_t windows = division.windows = design.bands();
+  const std::size_t most = windows * division.bands;
+  insist(design.outputs <= most, fmt::format("give at most {} outputs, or more engines", most));
+  insist(design.outputs <= windows || design.outputs % windows == 0,
+         fmt::format("give up to {0} outputs, or a multiple of {0}", windows));
+  const std::size_t wanted = design.outputs != 0 ? design.outputs : std::min(outputs_needed(design), most);
+  division.outputs = wanted <= windows ? wanted : divide_up(wanted, windows) * windows;
   return division;
 }
 

@@ -1,6 +1,7 @@
 #include "radio/correlator/earlier_orders.hpp"
 
 #include "graph/stage_state.hpp"
+#include "radio/correlator/correlator.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/stages/filter_bank.hpp"
 #include "radio/stages/orders.hpp"
@@ -22,15 +23,12 @@ struct HistoryReader final : Stage {
   OrderHistory history;
 };
 
-// Corrections know an input by its number. This gives each filter bank's, by the node that its voltages start from.
+// Corrections know an input by its number. This gives each filter bank's, by its input's name.
 std::multimap<std::string, std::int64_t> inputs_of(const Graph& graph) {
   std::multimap<std::string, std::int64_t> numbers;
   for (const NodeSpec& node : graph.nodes) {
     if (!is_filter_bank(node) || !takes_orders(node)) continue;
-    const NodeSpec* antenna = &node;
-    for (std::size_t hops = 0; !antenna->inputs.empty() && hops < graph.nodes.size(); ++hops)
-      antenna = &graph.nodes[graph.links[antenna->inputs[0]].from];
-    numbers.emplace(antenna->name, known_as({node.params}));
+    if (band_of({node.params}) == 0) numbers.emplace(input_of(graph, node), known_as({node.params}));
   }
   return numbers;
 }

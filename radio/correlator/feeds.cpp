@@ -16,8 +16,10 @@ void push_up_to(FeedWriter& writer, Round end, const Buffer& frames, std::size_t
 }  // namespace
 
 void push_flags(FeedWriter& antenna, Round end, const Correlator& correlator) {
-  static const Buffer kFlags(std::string(kMiB, kFlagged.re));
-  push_up_to(antenna, end, kFlags, correlator.transform.frame_bytes);
+  thread_local Buffer flags;
+  const std::size_t bytes = std::max<std::size_t>(kMiB, correlator.feed_bytes());
+  if (flags.size() < bytes) flags = Buffer(std::string(bytes, kFlagged.re));
+  push_up_to(antenna, end, flags, correlator.feed_bytes());
 }
 
 void push_idle(FeedWriter& control, Round end) {

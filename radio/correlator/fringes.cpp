@@ -37,7 +37,8 @@ double largest_cosine(const Correlator& correlator) {
 
 void check_fringes(const Correlator& correlator, double extra_rate) {
   const Observation& observation = correlator.observation;
-  const double top_hz = observation.frequency_hz + observation.bandwidth_hz / (correlator.real ? 1 : 2);
+  const double top_hz =
+      correlator.band_hz(correlator.bands() - 1) + observation.bandwidth_hz / (correlator.real ? 1 : 2);
   const double speed = longest_baseline_m(correlator, true) * largest_cosine(correlator) * kEarthRadiansASecond;
   const auto [slowest, fastest] = std::ranges::minmax(correlator.inputs, {}, &Input::delay_rate);
   const double rate = std::abs(extra_rate) + fastest.delay_rate - slowest.delay_rate;
@@ -54,7 +55,13 @@ void check_fringes(const Correlator& correlator, double extra_rate) {
                       : fmt::format("make them {:g} Hz wide, or leave out the furthest antennas", enough_hz)));
 }
 
+double loss_of_made_spectra(const Correlator& correlator, double extra_delay_s) {
+  const double apart_s = longest_baseline_m(correlator, false) / kLightSpeed + std::abs(extra_delay_s);
+  return std::min(1.0, delay_loss(correlator.taps, apart_s * correlator.channel_width_hz()));
+}
+
 bool needs_moving_window(const Correlator& correlator) {
+  if (correlator.is_channelised) return false;
   const double samples = longest_baseline_m(correlator, false) / kLightSpeed * correlator.observation.bandwidth_hz;
   const double loss =
       delay_loss(correlator.taps, std::min(samples, 1.0) / static_cast<double>(correlator.transform.channels));

@@ -14,4 +14,8 @@ void check_fringes(const Correlator& correlator, double extra_rate = 0);
 // they are very few. Whether that could cost a baseline as much.
 bool needs_moving_window(const Correlator& correlator);
 
+// A phase cannot make up for a delay within a channel. This is the share of its flux which that could cost a baseline,
+// whose cables differ by so much.
+double loss_of_made_spectra(const Correlator& correlator, double extra_delay_s);
+
 }  // namespace tidelock::radio

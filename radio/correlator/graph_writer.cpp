@@ -21,6 +21,7 @@ struct Node {
 // Nodes in a row that each take a frame of one size from every input.
 struct Readers {
   std::size_t frame = 0;
+  std::size_t window = 0;
   std::vector<std::string> names;
 };
 
@@ -48,13 +49,14 @@ class Writer {
   explicit Writer(const Design& design)
       : design_(design),
         names_(design.input_names()),
+        boards_(design.boards()),
         transform_(design.transform()),
         division_(divide(design)),
         spans_(choose_spans(design, division_)) {}
 
   std::string write() {
     if (design_.control) node("control", "input", "attended = true");
-    for (std::size_t input = 0; input < inputs(); ++input) spectra_.push_back(add_input(input));
+    add_inputs();
     Span path;
     for (std::size_t output = 0; output < division_.outputs; ++output) {
       for (std::size_t band = division_.first_band(output); band < division_.first_band(output + 1); ++band) {
@@ -79,7 +81,9 @@ class Writer {
   std::size_t first_channel(std::size_t band) const {
     return std::min(division_.first_channel(band) * transform_.cell_rounds(), transform_.kept);
   }
-  std::size_t channels(std::size_t band) const { return first_channel(band + 1) - first_channel(band); }
+  std::size_t channels(std::size_t band) const {
+    return first_channel(band % division_.bands + 1) - first_channel(band % division_.bands);
+  }
   // From one input to one engine, and from one engine onwards.
   std::size_t share_bytes(std::size_t band) const {
     return division_.width(band) * sizeof(Cell) / division_.time_slices;
@@ -91,7 +95,7 @@ class Writer {
     return division_.time_slices == 1 ? "" : fmt::format(", time_slices = {}", division_.time_slices);
   }
 
-  std::size_t max_delay() const { return design_.layout_delay() + design_.spare_delay; }
+  std::size_t max_delay() const { return design_.is_channelised ? 0 : design_.layout_delay() + design_.spare_delay; }
 
   std::string head() const {
     const Observation& shared = design_.observation;
@@ -106,6 +110,7 @@ class Writer {
         shared.bandwidth_hz, design_.integration, shared.dut1_s, fmt::join(shared.polar_motion_arcsec, ", "),
         to_parameter(design_.scans), table_of(shared.ephemeris, kEphemerisColumns));
     text += "restore_clipped = true\n";
+    if (design_.is_channelised) text += "channelised = true\n";
     if (transform_.cell_rounds() > 1) text += fmt::format("cell_rounds = {}\n", transform_.cell_rounds());
     if (transform_.is_zoom()) text += fmt::format("zoom = [{}, {}]\n", transform_.first_kept, transform_.kept);
     if (design_.simulated)
@@ -132,59 +137,110 @@ class Writer {
                        table_of(positions, 3), design_.beam_reach_deg());
   }
 
-  // An antenna's polarisation, its filter bank, and the user's stages on either side of that.
-  Node add_input(std::size_t input) {
-    const std::string& name = names_[input];
+  void add_inputs() {
+    spectra_.assign(design_.bands(), std::vector<Node>(inputs()));
+    for (std::size_t board = 0; board < boards_.size(); ++board) add_board(board);
+    for (std::size_t input = 0; input < inputs() && boards_.empty(); ++input) {
+      for (std::size_t window = 0; window < design_.bands(); ++window) {
+        const std::string name = lane_name(input, window);
+        design_.simulated ? add_sky(name, input, window) : add_feed(name, input, input);
+        spectra_[window][input] = add_lane({name}, input, window);
+      }
+    }
+  }
+
+  void add_board(std::size_t number) {
+    const auto& [name, shape] = boards_[number];
+    add_feed(name, shape.first_input, number, fmt::format("export TIDELOCK_SHAPE={}; ", to_text(shape)));
+    const Node split = {"split_" + name, spans_.hop};
+    node(split.name, "split",
+         fmt::format("first_input = {}, inputs = {}, first_band = {}, block = {}", shape.first_input, shape.inputs,
+                     shape.first_band, shape.block));
+    link(name, split.name, shape.lanes() * frame_bytes());
+    for (std::size_t window = shape.first_band; window < shape.first_band + shape.bands; ++window) {
+      for (std::size_t input = shape.first_input; input < shape.first_input + shape.inputs; ++input)
+        spectra_[window][input] = add_lane(split, input, window);
+    }
+  }
+
+  void add_feed(const std::string& name, std::size_t input, std::size_t number, const std::string& preamble = "") {
+    node(name, "input", "");
+    if (!design_.source.empty()) {
+      const std::string command = preamble + source_of_input(design_.source, input, design_.polarisations,
+                                                             design_.layout[input / design_.polarisations], number);
+      const bool is_receiver = tidelock::Source::from_command(command).kind == SourceKind::receiver;
+      nodes_ += fmt::format("{} = {}\n", is_receiver ? "receiver" : "source", as_toml(command));
+    }
+    if (design_.standby) nodes_ += fmt::format("standby = {}\n", *design_.standby);
+  }
+
+  void add_sky(const std::string& name, std::size_t input, std::size_t window) {
+    node(name, "sky",
+         fmt::format("{}, polarisation = {}, beam = {}, seed = {}", place_of(input, window),
+                     input % design_.polarisations, design_.simulated->beam_deg, design_.seed));
+  }
+
+  std::string lane_name(std::size_t input, std::size_t window) const {
+    return design_.bands() == 1 ? names_[input] : fmt::format("{}_band{}", names_[input], window);
+  }
+
+  std::string place_of(std::size_t input, std::size_t window) const {
     const Station& antenna = design_.layout[input / design_.polarisations];
     const SignalDelay& late = antenna.late[input % design_.polarisations];
     std::string place = fmt::format("input = {}, position = [{}]", input, fmt::join(antenna.position, ", "));
     if (late.delay_s != 0) place += fmt::format(", delay = {:.16e}", late.delay_s);
     if (late.rate != 0) place += fmt::format(", delay_rate = {:.16e}", late.rate);
-    if (design_.simulated) {
-      node(name, "sky",
-           fmt::format("{}, polarisation = {}, beam = {}, seed = {}", place, input % design_.polarisations,
-                       design_.simulated->beam_deg, design_.seed));
-    } else {
-      node(name, "input", "");
-      if (!design_.source.empty()) {
-        const std::string command = source_of_input(design_.source, input, design_.polarisations, antenna);
-        const bool is_receiver = tidelock::Source::from_command(command).kind == SourceKind::receiver;
-        nodes_ += fmt::format("{} = {}\n", is_receiver ? "receiver" : "source", as_toml(command));
-      }
-      if (design_.standby) nodes_ += fmt::format("standby = {}\n", *design_.standby);
-    }
-    const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
+    if (window != 0) place += fmt::format(", band = {}, frequency = {}", window, design_.band_hz(window));
+    return place;
+  }
+
+  // The filter bank of an antenna's polarisation in one band, and the user's stages on either side of that.
+  Node add_lane(const Node& from, std::size_t input, std::size_t window) {
+    const std::string name = lane_name(input, window);
+    const Node voltages = add_user_stages(from, design_.voltage_stages, "voltages", input, name);
     Node filter = {"filter_" + name, voltages.path + spans_.hop};
     node(filter.name, "filter_bank",
-         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}{}", place, design_.real, design_.taps,
-                     max_delay(), filter.path.delay, time_slices(), bandpass_of(input),
-                     design_.moving_window ? ", moving_window = true" : "",
-                     design_.known_as.empty() ? "" : fmt::format(", known_as = {}", design_.known_as[input])));
+         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}{}{}", place_of(input, window),
+                     design_.real, design_.taps, max_delay(), filter.path.delay, time_slices(),
+                     gain_of(input) + bandpass_of(input, window), design_.moving_window ? ", moving_window = true" : "",
+                     design_.known_as.empty() ? "" : fmt::format(", known_as = {}", design_.known_as[input]),
+                     from.name == names_[input] ? "" : fmt::format(", called = '{}'", names_[input])));
     link(voltages.name, filter.name, frame_bytes());
     link_control(filter);
     if (design_.spectrum_stages.empty()) return filter;
 
     // A user's stage writes whole spectra, so another node deals them out.
-    const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input);
+    const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input, name);
     Node dealer = {"deal_" + name, last.path + spans_.hop};
     node(dealer.name, "corner_turn", fmt::format("channels = {}", design_.channels));
     link(last.name, dealer.name, frame_bytes());
     return dealer;
   }
 
-  std::string bandpass_of(std::size_t input) const {
+  std::string gain_of(std::size_t input) const {
+    const InputGain& own = design_.layout[input / design_.polarisations].gains[input % design_.polarisations];
+    std::string params;
+    if (own.gain != 1 || own.phase_deg != 0) params += fmt::format(", gain = {}, phase = {}", own.gain, own.phase_deg);
+    if (own.fixed != 0) params += fmt::format(", fixed = {}", own.fixed);
+    return params;
+  }
+
+  std::string bandpass_of(std::size_t input, std::size_t window) const {
+    const std::size_t channels = design_.gain_channels != 0 ? design_.gain_channels : transform_.channels;
     std::vector<std::string> ranges;
     for (const Correction& range : design_.gains) {
-      if (range.input != input) continue;
-      ranges.push_back(
-          fmt::format("{}, {}, {}, {}", range.first_channel, range.last_channel, range.gain, range.phase_deg));
+      const std::size_t first = std::max(range.first_channel, window * channels);
+      const std::size_t last = std::min(range.last_channel, (window + 1) * channels - 1);
+      if (range.input != input || first > last) continue;
+      ranges.push_back(fmt::format("{}, {}, {}, {}", first, last, range.gain, range.phase_deg));
     }
     return ranges.empty() ? "" : fmt::format(", bandpass = [{}]", fmt::join(ranges, ",  "));
   }
 
-  Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input) {
+  Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input,
+                       const std::string& lane) {
     for (std::size_t index = 0; index < stages.size(); ++index) {
-      const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + spans_.hop};
+      const Node next = {fmt::format("{}{}_{}", what, index, lane), last.path + spans_.hop};
       user_node(next.name, stages[index],
                 {{"channels", frame_bytes() / sizeof(Cell)}, {"input", input}, {"lag", next.path.delay}});
       link(last.name, next.name, frame_bytes());
@@ -200,19 +256,21 @@ class Writer {
 
   Node add_reader(const std::string& name, std::size_t band) {
     constexpr std::size_t kMostListedLinks = 1 << 18;  // One by one, many more would not fit in a graph's file.
-    if (inputs() * division_.bands * division_.time_slices <= kMostListedLinks) {
-      for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band), spans_.deep);
+    const std::size_t window = band / division_.bands;
+    if (inputs() * division_.windows * division_.bands * division_.time_slices <= kMostListedLinks) {
+      for (const Node& spectra : spectra_[window]) link(spectra.name, name, share_bytes(band), spans_.deep);
     } else {
-      if (readers_.empty() || readers_.back().frame != share_bytes(band)) readers_.push_back({share_bytes(band)});
+      if (readers_.empty() || readers_.back().frame != share_bytes(band) || readers_.back().window != window)
+        readers_.push_back({share_bytes(band), window});
       readers_.back().names.push_back(name);
     }
-    return {name, spectra_[0].path + spans_.deep};
+    return {name, spectra_[window][0].path + spans_.deep};
   }
 
   void link_readers() {
-    std::vector<std::string> writers;
-    for (const Node& spectra : spectra_) writers.push_back(spectra.name);
-    for (const auto& [frame, names] : readers_) {
+    for (const auto& [frame, window, names] : readers_) {
+      std::vector<std::string> writers;
+      for (const Node& spectra : spectra_[window]) writers.push_back(spectra.name);
       links_ += fmt::format("\n[[link]]\nfrom = [\"{}\"]\nto = [\"{}\"]\nframe = {}\n", fmt::join(writers, "\", \""),
                             fmt::join(names, "\", \""), frame);
     }
@@ -368,10 +426,11 @@ class Writer {
 
   const Design& design_;
   const std::vector<std::string> names_;
+  const std::vector<Board> boards_;
   const Transform transform_;
   const Division division_;
   const Spans spans_;
-  std::vector<Node> spectra_;  // By input: the node whose ports go to the engines.
+  std::vector<std::vector<Node>> spectra_;  // By window and input: the node whose ports go to the engines.
   std::vector<Readers> readers_;
   Round beam_lag_ = 0;
   std::size_t beam_bytes_ = 0;  // Of each beam, from all bands.

@@ -1,6 +1,7 @@
 // Where an array's antennas stand.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <string>
 #include <vector>
@@ -13,6 +14,16 @@ namespace tidelock::radio {
 struct SignalDelay {
   double delay_s = 0;
   double rate = 0;
+
+  // A fibre of 200 km, and a poor quartz. More is likely to be in another unit.
+  bool is_plausible() const { return std::abs(delay_s) <= 1e-3 && std::abs(rate) <= 1e-8; }
+};
+
+// What holds for an input from the first round, besides its delay.
+struct InputGain {
+  double gain = 1;
+  double phase_deg = 0;
+  std::uint16_t fixed = 0;  // The fields of a Correction that logged orders leave as they are.
 };
 
 struct Station {
@@ -20,6 +31,7 @@ struct Station {
   Vector position;                                  // Metres east, north and up.
   std::map<std::string, std::string> columns = {};  // All that its line of the layout file says, by title.
   std::array<SignalDelay, 2> late = {};             // By polarisation.
+  std::array<InputGain, 2> gains = {};              // Likewise.
 };
 using Layout = std::vector<Station>;
 

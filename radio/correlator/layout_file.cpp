@@ -73,14 +73,12 @@ const Quantity kDelay = {{"delay"}, {{"s", 1}, {"ms", 1e-3}, {"us", 1e-6}, {"ns"
 const Quantity kRate = {{"rate", "delayrate"}, {{"ss", 1}, {"uss", 1e-6}, {"nss", 1e-9}, {"pss", 1e-12}}};
 
 std::array<SignalDelay, 2> delays_in(const Row& row) {
-  constexpr double kMostDelaySeconds = 1e-3;  // A fibre of 200 km. More is likely to be in another unit.
-  constexpr double kMostRate = 1e-8;
   std::array<SignalDelay, 2> late;
   if (std::ranges::none_of(row.titles, [](const auto& t) { return t.starts_with("delay") || t.starts_with("rate"); }))
     return late;
   for (std::size_t polarisation = 0; polarisation < late.size(); ++polarisation) {
     late[polarisation] = {kDelay.of(row, polarisation), kRate.of(row, polarisation)};
-    insist(std::abs(late[polarisation].delay_s) <= kMostDelaySeconds && std::abs(late[polarisation].rate) <= kMostRate,
+    insist(late[polarisation].is_plausible(),
            "keep a delay within 1 ms, and a rate within 10 ns a second; check the unit in the header");
   }
   return late;

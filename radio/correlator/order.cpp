@@ -37,14 +37,18 @@ Order parse_absence(Words words, const Correlator& correlator) {
   expect(words[1] != "all" && (back || words.size() == 2), fmt::format("'{}' takes one antenna", words[0]));
   Order order = {.verb = back ? Order::Verb::back : Order::Verb::missing,
                  .from = first_round(read_settings(words.subspan(2), {"from"}))};
-  for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
-    order.inputs.push_back(correlator.inputs[input].name);
-  }
+  const std::vector<std::string> feeds = correlator.feed_names();
+  for (const std::size_t feed : inputs_named(feeds, words[1])) order.inputs.push_back(feeds[feed]);
   return order;
 }
 
 // Beyond what its ring holds, a filter bank can only flag the input.
 void check_delay(const Correlator& correlator, std::size_t input, double delay_s) {
+  if (correlator.is_channelised) {
+    constexpr double kMostLoss = 0.02;
+    return insist(loss_of_made_spectra(correlator, delay_s) <= loss_of_made_spectra(correlator, 0) + kMostLoss,
+                  "spectra that were made already would lose over 2% of their flux by such a delay");
+  }
   const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.transform.channels / 2;
   const Vector& place = correlator.inputs[input].position;
   const double spare_s =

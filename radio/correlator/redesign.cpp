@@ -14,20 +14,21 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
   const Setup setup = setup_of(graph, id);
   const std::string& before = graph.nodes[graph.links[node.inputs[0]].from].stage;
   insist(before != "sky", "the run's antennas were simulated, so no voltages were logged; run another graph instead");
-  insist(before == "input" && !graph.nodes[graph.links[node.links.at(0)].to].from_plugin &&
-             setup.get<double>("gain") == 1 && setup.get<double>("phase") == 0,
-         fmt::format("'{}' has stages of your own beside it, or corrections that were edited in; write the new graph "
+  insist((before == "input" || before == "split") && !graph.nodes[graph.links[node.links.at(0)].to].from_plugin,
+         fmt::format("'{}' has stages of your own beside it; write the new graph "
                      "yourself, and give it to `replay --graph`",
                      node.name));
+  const std::size_t input = setup.get("input");
   for (Correction range : bandpass_of(setup)) {
-    range.input = static_cast<std::uint16_t>(design.known_as.size());
+    range.input = static_cast<std::uint16_t>(input);
     design.gains.push_back(range);
   }
-  const std::size_t input = design.known_as.size();
   design.layout[input / design.polarisations].late[input % design.polarisations] = {setup.get<double>("delay"),
                                                                                     value_or(setup, "delay_rate", 0.0)};
+  design.layout[input / design.polarisations].gains[input % design.polarisations] = {
+      setup.get<double>("gain"), setup.get<double>("phase"), fixed_fields(setup)};
   design.gain_channels = gain_channels(setup);
-  design.known_as.push_back(known_as(setup));
+  design.known_as[input] = known_as(setup);
   design.kurtosis_sigmas = value_or(setup, "kurtosis", 0.0);
   design.kept_lines_hz = value_or(setup, "keep_lines", std::vector<double>{});
   design.lacks_its_lines = value_or<std::int64_t>(setup, "line_blocks", 0) > 0;
@@ -58,15 +59,23 @@ Design design_in(const Graph& graph) {
                    .integration = run.integration_rounds,
                    .scan_step = run.scan_step,
                    .control = !run.control.empty(),
-                   .lead_s = run.lead_s};
+                   .lead_s = run.lead_s,
+                   .higher_bands_hz = run.higher_bands_hz,
+                   .is_channelised = run.is_channelised};
+  if (!run.boards.empty())
+    design.boarding = {run.boards[0].shape.inputs, run.boards[0].shape.bands, run.boards[0].shape.block};
   std::ranges::replace(design.dishes_m, 0.0, 1.0);  // Older graphs do not say.
   for (std::size_t antenna = 0; antenna < run.antennas(); ++antenna)
     design.layout.push_back({run.antenna_name(antenna), run.inputs[antenna * run.polarisations].position});
-  for (const Input& input : run.inputs) read_filter_bank(graph, input.filter_bank, design);
+  design.known_as.resize(run.inputs.size());
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    if (graph.nodes[id].stage == "filter_bank") read_filter_bank(graph, id, design);
+  }
   return design;
 }
 
 void keep_antennas(Design& design, const std::vector<std::string>& names) {
+  insist(design.boarding.inputs == 1, "the antennas of a board are correlated together; leave out --antennas");
   const Design whole = design;
   const std::vector<std::string> inputs = whole.input_names();
   std::set<std::size_t> kept;

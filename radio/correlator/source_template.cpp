@@ -25,10 +25,12 @@ std::string add(std::string base, std::size_t count) {
   return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 255, address >> 8 & 255, address & 255);
 }
 
-std::optional<std::string> value_of(const std::string& field, std::size_t input, std::size_t polarisations) {
+std::optional<std::string> value_of(const std::string& field, std::size_t input, std::size_t polarisations,
+                                    std::size_t board) {
   const std::size_t plus = field.find('+');
   const std::string base = plus == std::string::npos ? "0" : field.substr(0, plus);
   const std::string name = plus == std::string::npos ? field : field.substr(plus + 1);
+  if (name == "board") return add(base, board);
   if (name == "input") return add(base, input);
   if (name == "antenna") return add(base, input / polarisations);
   if (name == "polarisation") return add(base, input % polarisations);
@@ -61,19 +63,20 @@ bool is_unknown_placeholder(const std::string& field) {
 }  // namespace
 
 std::string source_of_input(const std::string& pattern, std::size_t input, std::size_t polarisations,
-                            const Station& antenna) {
+                            const Station& antenna, std::size_t board) {
   std::string command = pattern;
   for (std::size_t end = command.find('}'); end != std::string::npos; end = command.find('}', end + 1)) {
     const std::size_t at = command.rfind('{', end);
     if (at == std::string::npos) continue;
     const std::string field = command.substr(at + 1, end - at - 1);
-    std::optional<std::string> value = value_of(field, input, polarisations);
+    std::optional<std::string> value = value_of(field, input, polarisations, board);
     if (!value && (at == 0 || command[at - 1] != '$')) {
       value = cell_of(field, antenna, input % polarisations);
-      insist(value || !is_unknown_placeholder(field),
-             fmt::format("--source has {{{0}}}, which is neither input, antenna, polarisation, from, node, run nor a "
-                         "column of the layout; if the braces are for the shell, write {{ {0} }}",
-                         field));
+      insist(
+          value || !is_unknown_placeholder(field),
+          fmt::format("--source has {{{0}}}, which is neither input, antenna, polarisation, board, from, node, run nor "
+                      "a column of the layout; if the braces are for the shell, write {{ {0} }}",
+                      field));
     }
     if (!value) continue;
     command.replace(at, end + 1 - at, *value);

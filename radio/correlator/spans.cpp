@@ -18,23 +18,29 @@ Span half_full(Round delay) { return {delay, 2 * delay}; }
 Round count_hops(const Design& design, const Division& division) {
   const std::size_t after_filter = design.spectrum_stages.size() + (design.spectrum_stages.empty() ? 0 : 1);
   const bool shares_band = !design.array_stages.empty() || !design.beams.empty();
-  return design.voltage_stages.size() + 1 + after_filter + (shares_band ? 1 : 0) + (division.time_slices > 1 ? 1 : 0);
+  const std::size_t before_filter = design.voltage_stages.size() + (design.boards().empty() ? 0 : 1);
+  return before_filter + 1 + after_filter + (shares_band ? 1 : 0) + (division.time_slices > 1 ? 1 : 0);
 }
 
 // On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup.
 Round hop_delay(const Design& design, std::size_t share_bytes) {
   constexpr double kLongestS = 0.2;
-  const auto bound = std::min<Round>(kMiB / share_bytes, kLongestS / design.round_seconds());
+  auto bound = std::min<Round>(kMiB / share_bytes, kLongestS / design.round_seconds());
+  if (const std::vector<Board> boards = design.boards(); !boards.empty())
+    bound = std::min<Round>(bound, kDefaultNodeBytes / 2 / (boards[0].shape.lanes() * design.transform().frame_bytes));
   return design.machines == 0 ? kCachedDelay : std::clamp<Round>(std::bit_ceil(bound) / 2, kCachedDelay, 2048);
 }
 
 Round affordable_delay(const Design& design, const Division& division, std::size_t share_bytes) {
   const std::size_t inputs = design.layout.size() * design.polarisations;
   const std::size_t frame_bytes = design.transform().frame_bytes;
-  std::size_t widest = std::max(
-      {frame_bytes, inputs * share_bytes, slice_bytes(design.channels, inputs, design.integration) / division.outputs});
+  std::size_t widest =
+      std::max({frame_bytes, inputs * share_bytes,
+                design.bands() * slice_bytes(design.channels, inputs, design.integration) / division.outputs});
   for (const UserStage& stage : design.array_stages) widest = std::max(widest, design.channels * stage.channel_bytes);
-  return std::min(kDefaultNodeBytes / widest, kDefaultMachineBytes * design.machines / (2 * inputs * frame_bytes)) / 2;
+  return std::min(kDefaultNodeBytes / widest,
+                  kDefaultMachineBytes * design.machines / (2 * inputs * design.bands() * frame_bytes)) /
+         2;
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ std::vector<double> weigh_inputs(const Correlator& correlator, const Integration
   const double independent = std::sqrt(noise_bandwidth(correlator.taps));
   std::vector<double> factors(correlator.inputs.size() * correlator.output_channels);
   for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
-    const std::size_t in_band = correlator.transform.first_kept + correlator.first_channel + channel;
+    const std::size_t in_band =
+        correlator.transform.first_kept + (correlator.first_channel + channel) % correlator.transform.kept;
     const bool at_edge = std::min(in_band, correlator.transform.channels - 1 - in_band) < flagging.edge_channels;
     for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
       const Reception own = integration.reception(channel, input);
@@ -44,10 +45,12 @@ std::size_t row_of(std::size_t antennas, std::size_t first, std::size_t second) 
 }
 
 // Product PQ is P of the first antenna times conj(Q of the second). The engines conjugate the lower input instead.
-// `good` is room for a weight of each channel.
+// `good` is room for a weight of each of the row's channels.
 void fill_row(const Correlator& correlator, const Integration& integration, const std::vector<double>& factors,
               std::size_t row, std::span<float> good, MeasurementSet::Moment& moment) {
-  const std::size_t channels = correlator.output_channels;
+  const std::size_t channels = good.size();
+  const std::size_t all_channels = correlator.output_channels;
+  const std::size_t first_channel = moment.bands[row] * channels;
   const std::size_t feeds = correlator.polarisations;
   const std::size_t products = feeds * feeds;
   std::uint64_t spectra = 0;
@@ -59,11 +62,13 @@ void fill_row(const Correlator& correlator, const Integration& integration, cons
     const double parts = p == q ? 1 : 2;
     std::size_t count = 0;
     for (std::size_t channel = 0; channel < channels; ++channel) {
-      const Visibility& sum = integration.at(channel, std::min(p, q), std::max(p, q));
+      const std::size_t in_output = first_channel + channel;
+      const Visibility& sum = integration.at(in_output, std::min(p, q), std::max(p, q));
       const std::size_t at = (row * channels + channel) * products + product;
       moment.data[at] =
           std::complex(sum.re, p < q ? -sum.im : sum.im) / static_cast<float>(kNominalPower * std::max(sum.weight, 1U));
-      const double weight = parts * sum.weight * factors[p * channels + channel] * factors[q * channels + channel];
+      const double weight =
+          parts * sum.weight * factors[p * all_channels + in_output] * factors[q * all_channels + in_output];
       moment.weights[at] = static_cast<float>(weight);
       if (weight == 0) continue;
       spectra += sum.weight;
@@ -85,10 +90,13 @@ void fill_rows(const Correlator& correlator, const Integration& integration, con
   const std::size_t antennas = correlator.antennas();
   const std::size_t threads = std::clamp<std::size_t>(moment.data.size() / kValuesForAThread, 1, 8);
   const auto fill_share = [&](std::size_t share) {
-    std::vector<float> good(correlator.output_channels);
+    const std::size_t bands = correlator.output_bands();
+    std::vector<float> good(correlator.output_channels / bands);
     for (std::size_t second = share; second < antennas; second += threads) {
-      for (std::size_t first = 0; first <= second; ++first)
-        fill_row(correlator, integration, factors, row_of(antennas, first, second), good, moment);
+      for (std::size_t band = 0; band < bands; ++band) {
+        for (std::size_t first = 0; first <= second; ++first)
+          fill_row(correlator, integration, factors, row_of(antennas, first, second) * bands + band, good, moment);
+      }
     }
   };
   std::vector<std::jthread> helpers;
@@ -115,6 +123,7 @@ MeasurementSet::Description describe(const Correlator& correlator) {
       .dishes_m = correlator.dishes_m,
       .feed_angles_rad = {correlator.feeds.x_deg * kPi / 180, correlator.feeds.y_deg * kPi / 180},
       .polarisations = static_cast<int>(correlator.polarisations),
+      .bands = correlator.output_bands(),
       .channel_width_hz = correlator.channel_width_hz(),
       .noise_width_hz = correlator.channel_width_hz() * noise_bandwidth(correlator.taps),
       .start = mjd_seconds(correlator.observation, 0)};
@@ -145,13 +154,15 @@ void convert(const Correlator& correlator, const Integration& integration, const
   moment.dec_rad = scan.centre.dec_deg * kPi / 180;
 
   const std::size_t antennas = correlator.antennas();
-  const std::size_t rows = baseline_count(antennas);
+  const std::size_t bands = correlator.output_bands();
+  const std::size_t rows = baseline_count(antennas) * bands;
+  moment.bands.resize(rows);
   moment.first.resize(rows);
   moment.second.resize(rows);
   moment.uvw.resize(3 * rows);
   moment.exposures.resize(rows);
   moment.medians.resize(rows * correlator.polarisations * correlator.polarisations);
-  moment.weights.resize(moment.medians.size() * correlator.output_channels);
+  moment.weights.resize(moment.medians.size() * correlator.output_channels / bands);
   moment.data.resize(moment.weights.size());
 
   const Earth earth(observation, observation.site(), seconds);
@@ -160,10 +171,13 @@ void convert(const Correlator& correlator, const Integration& integration, const
     uvw.push_back(earth.uvw(offset_of(correlator, antenna), scan.centre));
   }
   for (std::size_t first = 0, row = 0; first < antennas; ++first) {
-    for (std::size_t second = first; second < antennas; ++second, ++row) {
-      moment.first[row] = static_cast<int>(first);
-      moment.second[row] = static_cast<int>(second);
-      for (std::size_t axis = 0; axis < 3; ++axis) moment.uvw[3 * row + axis] = uvw[first][axis] - uvw[second][axis];
+    for (std::size_t second = first; second < antennas; ++second) {
+      for (std::size_t band = 0; band < bands; ++band, ++row) {
+        moment.first[row] = static_cast<int>(first);
+        moment.second[row] = static_cast<int>(second);
+        moment.bands[row] = static_cast<int>(band);
+        for (std::size_t axis = 0; axis < 3; ++axis) moment.uvw[3 * row + axis] = uvw[first][axis] - uvw[second][axis];
+      }
     }
   }
   fill_rows(correlator, integration, flagging, moment);

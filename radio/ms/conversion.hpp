@@ -8,7 +8,7 @@
 namespace tidelock::radio {
 
 struct Flagging {
-  std::size_t edge_channels = 0;  // At each end of the band.
+  std::size_t edge_channels = 0;  // At each end of each band.
   // Saturated spectra are in no sum, but leaving out the largest values makes the rest too small. An input's channel
   // is flagged for a whole integration if more than this share of it was saturated.
   double max_saturated = 0.001;
@@ -26,9 +26,9 @@ void check_weights(const Correlator& correlator, const Flagging& flagging);
 
 MeasurementSet::Description describe(const Correlator& correlator);
 
-// A row for each pair of antennas. The data is the mean product, where 1 is the power of a receiver at its nominal
-// level. A weight is 1 / the variance, by the radiometer equation and the inputs' measured powers.
-// It uses the memory that `moment` has, and for a large array several threads.
+// A row for each band of each pair of antennas. The data is the mean product, where 1 is the power of a receiver at its
+// nominal level. A weight is 1 / the variance, by the radiometer equation and the inputs' measured powers. It uses the
+// memory that `moment` has, and for a large array several threads.
 void convert(const Correlator& correlator, const Integration& integration, const Flagging& flagging,
              MeasurementSet::Moment& moment);
 

@@ -5,6 +5,8 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 
+#include "radio/correlator/first_orders.hpp"
+
 namespace tidelock::radio {
 
 namespace {
@@ -53,6 +55,7 @@ Exporter::Exporter(Correlator correlator, const Graph& graph, Options options)
     : correlator_(std::move(correlator)),
       options_(std::move(options)),
       graph_sha256_(sha256(std::as_bytes(std::span(graph.text)))),
+      corrections_(corrections_in_force(graph)),
       integrations_(correlator_) {
   insist(is_by_scan() || options_.path.find("{field}") == std::string::npos,
          "a field may have several scans, so put {scan} in the name too");
@@ -183,6 +186,8 @@ void Exporter::close_set() {
   if (stand_in_) stand_in_->expect_closing();
   change_set([&] {
     for (const std::string& line : lines) set_->add_history(line);
+    for (const std::string& orders : corrections_) set_->add_history(orders);
+    if (!correlator_.control.empty()) set_->add_history("`tidelock orders` has any corrections since the run began");
     set_->note(origin());
     set_->close();
   });
@@ -250,7 +255,8 @@ std::vector<std::string> Exporter::summary() {
                   correlator_.output, rounds_.first, rounds_.end, sha256_->so_far())};
   if (is_by_scan() && !lacks_.empty()) lines.push_back(fmt::format("it stays {}, since {}", path_while_open(), lacks_));
   if (correlator_.outputs.size() > 1) {
-    lines.push_back(fmt::format("that is one sub-band; all {} channels take {}", correlator_.transform.kept,
+    lines.push_back(fmt::format("that is one sub-band; all {} channels take {}",
+                                correlator_.bands() * correlator_.transform.kept,
                                 fmt::join(correlator_.outputs, ", ")));
   }
   if (!set_->doubt().empty()) lines.push_back(set_->doubt());

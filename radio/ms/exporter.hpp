@@ -63,6 +63,7 @@ class Exporter {
   const Correlator correlator_;
   const Options options_;
   const std::string graph_sha256_;
+  const std::vector<std::string> corrections_;  // That the run began with.
   Integrations integrations_;
   bool has_written_ = false;
   std::optional<Round> outgrown_scan_;

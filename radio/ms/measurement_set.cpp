@@ -101,21 +101,25 @@ void describe_feeds(MS& set, const Description& description) {
   }
 }
 
-void describe_band(MS& set, const Description& description) {
-  const std::size_t channels = description.channels_hz.size();
+void describe_bands(MS& set, const Description& description) {
+  const std::size_t channels = description.channels_hz.size() / description.bands;
   const Vector<double> widths(channels, description.channel_width_hz);
-  set.spectralWindow().addRow(1, true);
+  set.spectralWindow().addRow(description.bands, true);
+  set.dataDescription().addRow(description.bands, true);
   casacore::MSSpWindowColumns band(set.spectralWindow());
-  band.numChan().put(0, static_cast<int>(channels));
-  band.refFrequency().put(0, description.channels_hz[0]);
-  band.measFreqRef().put(0, casacore::MFrequency::TOPO);
-  band.chanFreq().put(0, Vector<double>(description.channels_hz));
-  band.chanWidth().put(0, widths);
-  band.effectiveBW().put(0, Vector<double>(channels, description.noise_width_hz));
-  band.resolution().put(0, widths);
-  band.totalBandwidth().put(0, description.channel_width_hz * static_cast<double>(channels));
-  band.netSideband().put(0, 1);
-  set.dataDescription().addRow(1, true);
+  for (std::size_t row = 0; row < description.bands; ++row) {
+    const double* first = &description.channels_hz[row * channels];
+    band.numChan().put(row, static_cast<int>(channels));
+    band.refFrequency().put(row, *first);
+    band.measFreqRef().put(row, casacore::MFrequency::TOPO);
+    band.chanFreq().put(row, Vector<double>(std::vector<double>(first, first + channels)));
+    band.chanWidth().put(row, widths);
+    band.effectiveBW().put(row, Vector<double>(channels, description.noise_width_hz));
+    band.resolution().put(row, widths);
+    band.totalBandwidth().put(row, description.channel_width_hz * static_cast<double>(channels));
+    band.netSideband().put(row, 1);
+    casacore::MSDataDescColumns(set.dataDescription()).spectralWindowId().put(row, static_cast<int>(row));
+  }
 }
 
 // With one polarisation the graph does not say which it is. For an unpolarised sky, any is Stokes I.
@@ -158,6 +162,7 @@ void put_coordinates(casacore::MSMainColumns& columns, const casacore::Slicer& r
   };
   columns.antenna1().putColumnRange(rows, view(count, moment.first));
   columns.antenna2().putColumnRange(rows, view(count, moment.second));
+  columns.dataDescId().putColumnRange(rows, view(count, moment.bands));
   columns.uvw().putColumnRange(rows, view(IPosition{3, count[0]}, moment.uvw));
   fill(columns.time(), moment.time);
   fill(columns.timeCentroid(), moment.time);
@@ -166,8 +171,7 @@ void put_coordinates(casacore::MSMainColumns& columns, const casacore::Slicer& r
   fill(columns.stateId(), moment.is_calibrator ? 1 : 0);
   fill(columns.processorId(), -1);
   fill(columns.fieldId(), field);
-  for (auto* column :
-       {&columns.arrayId(), &columns.observationId(), &columns.dataDescId(), &columns.feed1(), &columns.feed2()})
+  for (auto* column : {&columns.arrayId(), &columns.observationId(), &columns.feed1(), &columns.feed2()})
     fill(*column, 0);
 }
 
@@ -198,10 +202,10 @@ void put_data(casacore::MSMainColumns& columns, const casacore::Slicer& rows, co
 
 MeasurementSet::MeasurementSet(const std::string& path, const Description& description)
     : products_(description.polarisations * description.polarisations) {
-  set_ = create(path, products_, static_cast<ssize_t>(description.channels_hz.size()));
+  set_ = create(path, products_, static_cast<ssize_t>(description.channels_hz.size() / description.bands));
   describe_antennas(*set_, description);
   describe_feeds(*set_, description);
-  describe_band(*set_, description);
+  describe_bands(*set_, description);
   describe_polarisations(*set_, description.polarisations);
   describe_states(*set_);
   name_telescope(description);

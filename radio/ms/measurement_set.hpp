@@ -17,7 +17,7 @@ class MeasurementSet;
 
 namespace tidelock::radio {
 
-// One band. Times are seconds from the start of the modified Julian date 0, in UTC.
+// A spectral window for each band. Times are seconds from the start of the modified Julian date 0, in UTC.
 class MeasurementSet {
  public:
   struct Description {
@@ -29,13 +29,14 @@ class MeasurementSet {
     std::vector<double> dishes_m;
     std::array<double, 2> feed_angles_rad = {};
     int polarisations = 1;  // One is written as Stokes I, and two as XX, XY, YX and YY.
-    std::vector<double> channels_hz;
+    std::size_t bands = 1;
+    std::vector<double> channels_hz;  // [bands][channels]
     double channel_width_hz = 0;
     double noise_width_hz = 0;
     double start = 0;
   };
 
-  // The rows of one integration, column by column: one for each pair of antennas.
+  // The rows of one integration, column by column: one for each band of each pair of antennas.
   struct Moment {
     double time = 0;
     double interval = 0;
@@ -46,6 +47,7 @@ class MeasurementSet {
     double dec_rad = 0;
     std::vector<int> first;
     std::vector<int> second;
+    std::vector<int> bands;
     std::vector<double> uvw;                // [rows][3], J2000: the first antenna less the second.
     std::vector<std::complex<float>> data;  // [rows][channels][products]
     std::vector<float> weights;             // Likewise: 1 / the variance of each part of a value. 0 flags it.

@@ -68,6 +68,9 @@ class Depacketiser {
   virtual ~Depacketiser() = default;
   virtual std::unique_ptr<Depacketiser> copy() const = 0;
   virtual std::optional<Samples> take(const Datagram& datagram, Tally& tally) = 0;
+  // A board's packet may belong in several places of the feed. take() then gives only the first part.
+  virtual bool has_more_parts() const { return false; }
+  virtual Samples next_part() { return {}; }
   virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
   // If its headers may leave the sample rate or the coding open.

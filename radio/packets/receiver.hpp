@@ -42,14 +42,9 @@ class Receiver {
     selector_.note_position(quarantine_.reached());
     const std::uint64_t malformed = tally_.malformed;
     std::optional<Samples> samples = selector_.take(datagram, tally_);
-    if (!options_.live && samples) omissions_.note_read(*samples);
     if (!options_.live && tally_.malformed > malformed) omissions_.note_malformed(datagram);
-    if (!samples) quarantine_.add({}, datagram.arrival);
-    if (!options_.live) insist_on_one_stream(selector_);
-    if (!samples) return;
-    // Only `unpack` listens with none declared, since it logs nothing.
-    if (options_.live && !selector_.declaration().names_a_digitiser()) selector_.narrow_to(samples->origin);
-    quarantine_.add(std::move(samples), datagram.arrival);
+    pass_on(std::move(samples), datagram);
+    while (selector_.format().has_more_parts()) pass_on(selector_.take_next_part(tally_), datagram);
   }
 
   const Selector& selector() const { return selector_; }
@@ -63,6 +58,16 @@ class Receiver {
   std::string advice() const { return selector_.format().advice(); }
 
  private:
+  void pass_on(std::optional<Samples> samples, const Datagram& datagram) {
+    if (!options_.live && samples) omissions_.note_read(*samples);
+    if (!samples) quarantine_.add({}, datagram.arrival);
+    if (!options_.live) insist_on_one_stream(selector_);
+    if (!samples) return;
+    // Only `unpack` listens with none declared, since it logs nothing.
+    if (options_.live && !selector_.declaration().names_a_digitiser()) selector_.narrow_to(samples->origin);
+    quarantine_.add(std::move(samples), datagram.arrival);
+  }
+
   ReceiverOptions options_;
   Selector selector_;
   Tally tally_;

@@ -40,9 +40,12 @@ std::optional<Samples> Selector::try_out(const Datagram& datagram, Tally& tally)
 std::optional<Samples> Selector::take(const Datagram& datagram, Tally& tally) {
   disputed_.reset();
   if (!admits(datagram, tally)) return {};
-  std::optional<Samples> samples = format_->take(datagram, tally);
-  if (!samples) return {};
+  return judge(format_->take(datagram, tally), tally);
+}
 
+std::optional<Samples> Selector::judge(std::optional<Samples> samples, Tally& tally) {
+  disputed_.reset();
+  if (!samples) return {};
   Heard& heard = note_origin(samples->origin);
   ++heard.packets;
   if (rivalry_.contradicts(samples->position, samples->values.view(), reached_, heard.source))

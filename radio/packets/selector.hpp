@@ -39,6 +39,7 @@ class Selector {
   void note_position(Position of_the_stream) { format_->note_position(reached_ = of_the_stream); }
   // Accounts for a datagram that gives no samples of the declared stream.
   std::optional<Samples> take(const Datagram& datagram, Tally& tally);
+  std::optional<Samples> take_next_part(Tally& tally) { return judge(format_->next_part(), tally); }
   // What it would make of one, from which it learns nothing.
   std::optional<Samples> try_out(const Datagram& datagram, Tally& tally) const;
   // Where the last that it took contradicted an earlier one, if it did.
@@ -61,6 +62,7 @@ class Selector {
   };
 
   bool admits(const Datagram& datagram, Tally& tally) const;
+  std::optional<Samples> judge(std::optional<Samples> samples, Tally& tally);
   bool count_as_one(const Origin& one, const Origin& other) const;
   Heard& note_origin(const Origin& origin);
 

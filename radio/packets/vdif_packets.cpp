@@ -39,13 +39,50 @@ ByteView VdifDepacketiser::frame_in(ByteView payload) {
   return has_serials_ ? numbered : bare;
 }
 
+bool VdifDepacketiser::is_of_the_feed(const VdifHeader& header) const {
+  const std::uint32_t first = options_.choice.thread;
+  return header.thread >= first && std::size_t{header.thread - first} * header.format.channels < options_.shape.lanes();
+}
+
+std::optional<Samples> VdifDepacketiser::cut_for_board(const VdifHeader& header, ByteView codes, Samples packet,
+                                                       Tally& tally) {
+  const Shape& shape = options_.shape;
+  const std::size_t channels = header.format.channels;
+  const std::size_t bytes = header.format.values();
+  if ((channels % shape.bands != 0 && shape.bands % channels != 0) || bytes % sizeof(Sample) != 0) {
+    return tally.leave_out(&Tally::malformed,
+                           fmt::format("its {} channels do not fit inputs of {} bands", channels, shape.bands));
+  }
+  const std::size_t first_lane = (header.thread - options_.choice.thread) * channels;
+  const Payload payload = {.first_input = shape.first_input + first_lane / shape.bands,
+                           .inputs = divide_up(channels, shape.bands),
+                           .first_band = shape.first_band + first_lane % shape.bands,
+                           .bands = std::min(channels, shape.bands),
+                           .samples = bytes / sizeof(Sample)};
+  const Position first_sample = packet.position / static_cast<Position>(sizeof(Sample));
+  if (!parts_.admits(payload, first_sample, tally)) return {};
+  packet.bytes_per_s *= shape.lanes();
+  if (header.invalid) return parts_.cut(payload, first_sample, std::move(packet));
+  packet.values = Buffer::build(channels * bytes, [&](std::span<std::byte> values) {
+    for (std::size_t channel = 0; channel < channels; ++channel) {
+      const std::size_t place = channel % payload.bands * payload.inputs + channel / payload.bands;
+      decoder_.choose_channel(channel);
+      if (!decoder_.decode(header.format, codes, packet.position, values.subspan(place * bytes, bytes),
+                           clippings_[packet.origin][first_lane + channel]))
+        tally.saturated += bytes;
+    }
+    decoder_.choose_channel(0);
+  });
+  return parts_.cut(payload, first_sample, std::move(packet));
+}
+
 std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& tally) {
   const ByteView frame = frame_in(datagram.payload);
   if (frame.empty()) return tally.leave_out(&Tally::malformed, "it is not a VDIF frame");
   VdifHeader header = VdifHeader::parse(frame);
   const VdifFormat& format = header.format;
   if (std::string flaw = format.flaw(); !flaw.empty()) return tally.leave_out(&Tally::malformed, std::move(flaw));
-  if (header.thread != options_.choice.thread) {
+  if (!is_of_the_feed(header)) {
     return tally.leave_out(&Tally::foreign, fmt::format("it is of --thread {}", header.thread));
   }
   if (leaves_out(format.station, tally)) return {};
@@ -69,10 +106,11 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   .origin = origin,
                   .bytes_per_s = options_.sample_rate * format.parts,
                   .second = header.seconds_after(0)};
+  if (options_.shape.lanes() > 1) return cut_for_board(header, frame.subspan(format.header_bytes), samples, tally);
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
-    if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, clippings_[origin]))
+    if (!decoder_.decode(format, frame.subspan(format.header_bytes), samples.position, values, clippings_[origin][0]))
       tally.saturated += values.size();
   });
   return samples;

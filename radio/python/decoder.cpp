@@ -37,7 +37,7 @@ class Decoder {
   py::dict axes() const {
     const radio::MeasurementSet::Description description = radio::describe(correlator_);
     return py::dict("antennas"_a = description.antennas, "frequencies"_a = description.channels_hz,
-                    "polarisations"_a = description.polarisations,
+                    "polarisations"_a = description.polarisations, "bands"_a = description.bands,
                     "interval"_a = static_cast<double>(correlator_.integration_rounds) * correlator_.round_seconds());
   }
 

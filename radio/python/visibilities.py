@@ -24,7 +24,7 @@ class Visibilities:
     centres: np.ndarray      # [time, 2]: right ascension and declination, in degrees.
     antennas: list[str]
     baselines: np.ndarray    # [baseline, 2]: positions in `antennas`.
-    frequencies: np.ndarray  # [channel], in Hz.
+    frequencies: np.ndarray  # [channel], in Hz, through all the bands.
     products: list[str]      # I, or XX, XY, YX and YY.
 
     @property
@@ -88,7 +88,8 @@ def _label(decoder: Any, moments: list[dict]) -> Visibilities:
     shape = len(baselines), len(axes["frequencies"]), len(products)
     return Visibilities(
         data=by_time("data", np.complex64, *shape), weights=by_time("weights", np.float32, *shape),
-        uvw=by_time("uvw", float, len(baselines), 3), times=by_time("time", "datetime64[ns]"),
+        uvw=by_time("uvw", float, len(baselines), axes["bands"], 3)[:, :, 0],
+        times=by_time("time", "datetime64[ns]"),
         interval=axes["interval"], scans=by_time("scan", int),
         fields=np.array([moment["field"].decode(errors="replace") for moment in moments], str),
         centres=by_time("centre", float, 2), antennas=axes["antennas"], baselines=baselines,

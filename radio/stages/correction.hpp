@@ -32,11 +32,14 @@ struct Correction {
 // is dropped. They come at most one a round.
 class Calibration {
  public:
-  // `unset` stands for the gain of a channel that no correction has named.
-  Calibration(std::uint16_t input, std::size_t channels, Phasor unset = {})
-      : input_(input), channels_(channels), unset_(unset) {}
+  // `unset` stands for the gain of a channel that no correction has named. Corrections count channels through all
+  // the bands, and each band has `channels`.
+  Calibration(std::uint16_t input, std::size_t channels, Phasor unset = {}, std::size_t band = 0)
+      : input_(input), channels_(channels), first_channel_(band * channels), unset_(unset) {}
 
   void apply(const Correction& correction, Round round = 0);  // At once.
+  // Later corrections leave those fields as they are now, but still flag the input or its channels, and end that.
+  void fix(std::uint16_t fields);
   void receive(const Correction& correction);
   const Correction& at(Round round);  // Rounds must not go back.
   // By channel, as of that round. Empty until one has been set.
@@ -47,7 +50,11 @@ class Calibration {
  private:
   std::uint16_t input_;
   std::size_t channels_;
+  std::size_t first_channel_;
   Phasor unset_;
+  std::uint16_t fixed_ = 0;
+  double fixed_gain_ = 1;
+  std::vector<Phasor> fixed_bandpass_;
   std::uint64_t changes_ = 0;
   Correction current_;  // Its `from` is that of the delay.
   std::vector<Phasor> bandpass_;

@@ -11,12 +11,14 @@
 //           corrections know it by another number than `input`; `gain_channels`, if they and `bandpass` divide the band
 //           otherwise than its transform does; `kurtosis`, the sigmas beyond which it flags interference; `keep_lines`,
 //           the lowest and highest frequency of each range that it leaves alone; `short_windows`: see kurtosis.hpp;
-//           `restore_clipped`: see polyphase.hpp
+//           `restore_clipped`: see polyphase.hpp; `band`, its number among several, and `called`, its input's name if
+//           the feed has another; `channelised`, if its input is Sample[16][channels], spectra that `taps` have made;
+//           `fixed`, the fields of a Correction that keep their first values: see correction.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
 // so does an idle scan, one whose time is up, or a time beyond the ephemeris. The phase follows the delay from one
-// spectrum to the next.
+// spectrum to the next. Spectra that were made already are not held back, and all their delay is a phase slope.
 #include "radio/stages/filter_bank.hpp"
 
 #include <algorithm>
@@ -28,6 +30,7 @@
 #include "radio/stages/bandpass.hpp"
 #include "radio/stages/geometry.hpp"
 #include "radio/stages/kurtosis.hpp"
+#include "radio/stages/made_spectra.hpp"
 #include "radio/stages/orders.hpp"
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
@@ -37,21 +40,6 @@
 
 namespace tidelock::radio {
 namespace {
-
-std::vector<Correction> initial_corrections(const Setup& setup) {
-  std::vector<Correction> corrections = {{.fields = Correction::kGain | Correction::kPhase | Correction::kDelay,
-                                          .gain = setup.get<double>("gain"),
-                                          .phase_deg = setup.get<double>("phase"),
-                                          .delay_s = setup.get<double>("delay"),
-                                          .delay_rate = value_or(setup, "delay_rate", 0.0)}};
-  std::ranges::copy(bandpass_of(setup), std::back_inserter(corrections));
-  require(std::ranges::all_of(corrections, &Correction::in_range),
-          "keep gain within 0 to 1e6, phase within 360 degrees, delay within 1 s and delay_rate within 0.001");
-  return corrections;
-}
-
-// They then cannot share a table with the graph's own gains.
-bool has_foreign_orders(const Setup& setup) { return order_grid(setup).channels != gain_channels(setup); }
 
 // A whole number of cells, so that a frame is never split.
 std::size_t ring_samples(const Setup& setup) {
@@ -106,24 +94,27 @@ class FilterBank : public Stage {
         channels_(transform_channels(setup)),
         zoom_(zoom_of(setup)),
         moves_window_(value_or(setup, "moving_window", false)),
+        is_channelised_(is_channelised(setup)),
         scatter_(setup, zoom_.count),
         gains_(kAimsAtOnce * zoom_.count),
         cells_(cell_rounds_ > 1 ? divide_up(zoom_.count, cell_rounds_) * cell_rounds_ : rounds_at_once() * zoom_.count),
-        polyphase_(channels_, setup.get("taps"), setup.get<bool>("real"), value_or(setup, "restore_clipped", false)),
+        polyphase_(channels_, is_channelised_ ? 1 : setup.get("taps"), setup.get<bool>("real"),
+                   value_or(setup, "restore_clipped", false)),
         unwrapped_(polyphase_.span() + kLineParts),
         kept_{channels_, zoom_.first, static_cast<std::size_t>(setup.get("taps")), setup.get<bool>("real")},
         calibration_(static_cast<std::uint16_t>(known_as(setup)), order_grid(setup).channels,
-                     has_foreign_orders(setup) ? kUnsetGain : Phasor{}),
+                     has_foreign_orders(setup) ? kUnsetGain : Phasor{}, band_of(setup)),
         schedule_(setup),
         ring_(ring_samples(setup), kFlagged) {
     flag(cells_);
     if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0)
       flagger_.emplace(channels_with_lines(setup), sigmas, value_or(setup, "short_windows", false));
-    Calibration own(0, gain_channels(setup));
+    Calibration own(0, gain_channels(setup), {}, band_of(setup));
     for (const Correction& correction : initial_corrections(setup))
       (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
     if (!own.bandpass().empty()) own_bandpass_.resize(zoom_.count);
     overlay(own.bandpass(), kept_, own_bandpass_);
+    calibration_.fix(fixed_fields(setup));
     const LoggedOrders earlier = orders_of(setup);
     catch_up(calibration_, earlier);
     catch_up(schedule_, earlier);
@@ -253,9 +244,13 @@ class FilterBank : public Stage {
 
     if (moves_window_) polyphase_.shift_window(delay.remainder);
     const auto fringe = fringe_turns(delay.seconds_a_second);
-    polyphase_.channelise(read_ring(end, max_delay_ + static_cast<std::int64_t>(delay.whole)), zoom_.first,
-                          std::span(gains_).subspan(cell * zoom_.count, zoom_.count), fringe ? &*fringe : nullptr,
-                          cells, upcoming_);
+    const std::span<const Sample> samples = read_ring(end, max_delay_ + static_cast<std::int64_t>(delay.whole));
+    const auto gains = std::span(gains_).subspan(cell * zoom_.count, zoom_.count);
+    if (is_channelised_) {
+      turn_spectra(samples, gains, fringe ? &*fringe : nullptr, cells);
+    } else {
+      polyphase_.channelise(samples, zoom_.first, gains, fringe ? &*fringe : nullptr, cells, upcoming_);
+    }
     flag_masked_channels(cells);
     return true;
   }
@@ -309,7 +304,7 @@ class FilterBank : public Stage {
       const double late = correction.delay_s + correction.delay_rate * (seconds - seconds_at(correction.from));
       const double early = dot(position_, centre) / kLightSpeed - late;
       const double samples = early * observation_.bandwidth_hz;
-      const double whole = std::floor(samples + 0.5);
+      const double whole = is_channelised_ ? 0 : std::floor(samples + 0.5);
       const double remainder = samples - whole;
       aimed_->delays[cell] = {whole, remainder, advance_rate(position_, centre) - correction.delay_rate};
       const double turns = correction.phase_deg / 360 - early * observation_.frequency_hz;
@@ -358,6 +353,7 @@ class FilterBank : public Stage {
   const std::size_t channels_;
   const Zoom zoom_;
   const bool moves_window_;
+  const bool is_channelised_;
   const Scatter scatter_;
   std::vector<Complex> gains_;  // Of each cell that has been aimed.
   std::vector<Cell> cells_;     // Of the last few rounds, or those that are still leaving.
@@ -390,6 +386,9 @@ void check(const Setup& setup) {
   require(sigmas == 0 || (sigmas >= 2 && sigmas <= 10), "give kurtosis as 0, or from 2 to 10 sigmas");
   require(value_or(setup, "keep_lines", std::vector<double>{}).size() % 2 == 0,
           "give keep_lines a lowest and a highest frequency for each");
+  require(!is_channelised(setup) || (setup.get("max_delay") == 0 && !setup.get<bool>("real") &&
+                                     zoom_of(setup).count * sizeof(Cell) == bytes && cell_rounds(setup) == 1),
+          "spectra that were made already are complex, and have max_delay = 0, no zoom and no cell_rounds");
   initial_corrections(setup);
   orders_of(setup);
 }
@@ -398,7 +397,8 @@ Cost cost(const Setup& setup) {
   const bool flags = value_or(setup, "kurtosis", 0.0) > 0;
   const std::size_t channel_bytes =
       (cell_rounds(setup) > 1 ? sizeof(Cell) : 0) + (flags ? 16 * KurtosisFlagger::kWindowCells : 0);
-  return {.round_ns = (by_processor(setup, 8, 1, 0.7) + (flags ? 0.4 : 0)) * static_cast<double>(setup.input_bytes[0]),
+  return {.round_ns = ((is_channelised(setup) ? 2 : by_processor(setup, 8, 1, 0.7)) + (flags ? 0.4 : 0)) *
+                      static_cast<double>(setup.input_bytes[0]),
           .state_bytes = ring_samples(setup) * sizeof(Sample) + zoom_of(setup).count * channel_bytes};
 }
 
@@ -416,6 +416,9 @@ StageType filter_bank_type() {
       {"known_as", Kind::integer, -1, -1, kMaxInputs - 1},
       {"gain_channels", Kind::integer, 0, 0, kMaxTransform},
       {"real", Kind::boolean, false},
+      {"channelised", Kind::boolean, false},
+      band_parameter(),
+      {"called", Kind::text, std::string()},
       // Gains up to 9% of the flux with 4 channels, and nothing worth its time with many. `correlator` turns it on
       // where 2% could be lost. See journal/bugs/366-few-channels-lose-flux.md.
       {"moving_window", Kind::boolean, false},
@@ -435,6 +438,7 @@ StageType filter_bank_type() {
       {"phase", Kind::real, 0.0},
       {"delay", Kind::real, 0.0},
       {"delay_rate", Kind::real, 0.0},
+      {"fixed", Kind::integer, 0, 0, 15},
       {"bandpass", Kind::reals, std::vector<double>{}},
       orders_parameter()};
   return {.name = "filter_bank",

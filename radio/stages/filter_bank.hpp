@@ -4,12 +4,16 @@
 #include "radio/stages/cells.hpp"
 #include "radio/stages/correction.hpp"
 #include "radio/stages/schedule.hpp"
+#include "radio/stages/shape.hpp"
 
 namespace tidelock::radio {
 
 inline std::size_t transform_channels(const Setup& setup) {
   return setup.input_bytes[0] / sizeof(Cell) * cell_rounds(setup);
 }
+
+inline std::size_t band_of(const Setup& setup) { return value_or<std::int64_t>(setup, "band", 0); }
+inline bool is_channelised(const Setup& setup) { return value_or(setup, "channelised", false); }
 
 inline std::size_t gain_channels(const Setup& setup) {
   const std::size_t given = value_or<std::int64_t>(setup, "gain_channels", 0);
@@ -25,7 +29,7 @@ inline OrderGrid order_grid(const Setup& setup) {
 inline std::vector<Correction> bandpass_of(const Setup& setup) {
   std::vector<Correction> corrections;
   const auto& ranges = setup.get<std::vector<double>>("bandpass");
-  const std::size_t channels = gain_channels(setup);
+  const std::size_t channels = (band_of(setup) + 1) * gain_channels(setup);
   for (std::size_t i = 0; i < ranges.size(); i += 4) {
     require(i + 4 <= ranges.size() && ranges[i] >= 0 && ranges[i] <= ranges[i + 1] &&
                 ranges[i + 1] < static_cast<double>(channels),
@@ -38,6 +42,23 @@ inline std::vector<Correction> bandpass_of(const Setup& setup) {
   }
   return corrections;
 }
+
+inline std::vector<Correction> initial_corrections(const Setup& setup) {
+  std::vector<Correction> corrections = {{.fields = Correction::kGain | Correction::kPhase | Correction::kDelay,
+                                          .gain = setup.get<double>("gain"),
+                                          .phase_deg = setup.get<double>("phase"),
+                                          .delay_s = setup.get<double>("delay"),
+                                          .delay_rate = value_or(setup, "delay_rate", 0.0)}};
+  std::ranges::copy(bandpass_of(setup), std::back_inserter(corrections));
+  require(std::ranges::all_of(corrections, &Correction::in_range),
+          "keep gain within 0 to 1e6, phase within 360 degrees, delay within 1 s and delay_rate within 0.001");
+  return corrections;
+}
+
+// They then cannot share a table with the graph's own gains.
+inline bool has_foreign_orders(const Setup& setup) { return order_grid(setup).channels != gain_channels(setup); }
+
+inline std::uint16_t fixed_fields(const Setup& setup) { return value_or<std::int64_t>(setup, "fixed", 0); }
 
 // The channels that a filter bank keeps.
 struct Zoom {

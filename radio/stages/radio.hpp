@@ -8,6 +8,7 @@
 namespace tidelock::radio {
 
 StageType sky_type();
+StageType split_type();
 StageType filter_bank_type();
 StageType corner_turn_type();
 StageType correlate_type();
@@ -23,8 +24,8 @@ inline std::uint32_t design_of(const Setup& label) {
 }
 
 inline std::vector<StageType> stages() {
-  return {sky_type(),     filter_bank_type(), corner_turn_type(), correlate_type(),
-          combine_type(), label_type(),       gather_type(),      tied_beam_type()};
+  return {sky_type(),   filter_bank_type(), corner_turn_type(), correlate_type(), combine_type(),
+          label_type(), gather_type(),      tied_beam_type(),   split_type()};
 }
 
 }  // namespace tidelock::radio

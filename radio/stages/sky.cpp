@@ -7,7 +7,8 @@
 //           receiver's noise; `beam`, how many degrees from the centre of the scan it hears; `seed`, the same for all
 //           antennas; `input`, different for each; `pulses`, as right ascension, declination, flux, the seconds at
 //           which it reaches the site at the top of the band, and a dispersion measure, for each; `delay` and
-//           `delay_rate`, by which its cables and clock make it late
+//           `delay_rate`, by which its cables and clock make it late; `band`, for other noise in each;
+//           `channelised`, for 16 spectra in place of voltages
 //
 // A source is white noise that is a function of time alone, so every antenna can compute the same wave by itself, and
 // the stage has no state. The wave is then shifted, in time and in phase, by the antenna's geometric advance.
@@ -25,6 +26,7 @@
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/radio.hpp"
 #include "radio/stages/schedule.hpp"
+#include "radio/stages/shape.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -120,7 +122,8 @@ class Sky : public Stage {
         pulses_(pulses_of(setup)),
         delay_s_(value_or(setup, "delay", 0.0)),
         delay_rate_(value_or(setup, "delay_rate", 0.0)),
-        seed_(setup.get("seed")),
+        is_channelised_(value_or(setup, "channelised", false)),
+        seed_(setup.get("seed") + (value_or<std::int64_t>(setup, "band", 0) << 32)),
         input_(setup.get("input")),
         count_(setup.port_bytes[0] / sizeof(Sample)),
         sum_(2 * count_),
@@ -145,7 +148,8 @@ class Sky : public Stage {
       const Advance advance = advance_of(source.direction);
       for (const Phasor gain : source.gains) {
         if ((gain.re != 0 || gain.im != 0) && hears(source.direction, step.round))
-          add_wave(stream, step.round, advance, gain);
+          is_channelised_ ? add_spectra(stream, step.round, advance, gain)
+                          : add_wave(stream, step.round, advance, gain);
         ++stream;
       }
     }
@@ -212,6 +216,24 @@ class Sky : public Stage {
     for (Complex& block : block_gains_) block = narrowed(std::exchange(gain, gain * turn));
   }
 
+  // The spectra of white noise are white noise, and the advance turns each channel by its own frequency.
+  void add_spectra(std::uint64_t stream, Round round, Advance advance, Phasor amplitude) {
+    const std::size_t channels = count_ / kSpectraPerRound;
+    const Planes wave = planes(wave_);
+    const Planes sum = planes(sum_);
+    make_noise(stream, round * count_, count_, wave);
+    for (std::size_t first = 0; first < count_; first += channels) {
+      const double early_s = advance.at(first + channels / 2);
+      const Phasor step = phasor(early_s * observation_.bandwidth_hz / static_cast<double>(channels));
+      Phasor gain = amplitude * phasor(early_s * (observation_.frequency_hz - observation_.bandwidth_hz / 2));
+      for (std::size_t n = first; n < first + channels; ++n, gain = gain * step) {
+        const Complex heard = narrowed(Phasor{wave.re[n], wave.im[n]} * gain);
+        sum.re[n] += heard.re;
+        sum.im[n] += heard.im;
+      }
+    }
+  }
+
   // In pieces, within each of which the shift in time is as good as steady.
   void add_wave(std::uint64_t stream, Round round, Advance advance, Phasor amplitude) {
     constexpr double kSteadySamples = 1e-3;
@@ -244,6 +266,7 @@ class Sky : public Stage {
   const std::vector<Pulse> pulses_;
   const double delay_s_;
   const double delay_rate_;
+  const bool is_channelised_;
   const std::uint64_t seed_;
   const std::uint64_t input_;
   const std::size_t count_;
@@ -260,6 +283,7 @@ void check(const Setup& setup) {
   sources_of(setup);
   require(std::abs(value_or(setup, "delay", 0.0)) <= 1 && std::abs(value_or(setup, "delay_rate", 0.0)) <= 1e-3,
           "keep delay within 1 s, and delay_rate within 0.001");
+  require(pulses_of(setup).empty() || !value_or(setup, "channelised", false), "only voltages can have pulses");
   require(setup.get<double>("beam") > 0, "give the beam's radius in degrees");
   for (const std::size_t bytes : setup.port_bytes) {
     require(bytes == setup.port_bytes[0] && bytes % (kBlock * sizeof(Sample)) == 0,
@@ -282,6 +306,8 @@ StageType sky_type() {
                                       {"beam", Kind::real, 180.0},
                                       {"delay", Kind::real, 0.0},
                                       {"delay_rate", Kind::real, 0.0},
+                                      band_parameter(),
+                                      {"channelised", Kind::boolean, false},
                                       {"seed", Kind::integer, 0, 0, UINT32_MAX},
                                       {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1}};
   return {.name = "sky",

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "core/round_set.hpp"
+#include "radio/stages/shape.hpp"
 #include "radio/vdif/rate_proof.hpp"
 #include "radio/vdif/rivalry.hpp"
 #include "radio/vdif/vdif_extension.hpp"
@@ -39,6 +40,8 @@ struct VdifOptions {
   std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
   bool is_live = false;      // Then frames before round 0 have a wrong date, and do not count as skipped.
   bool trusts_rate = false;  // Frame numbers are not held against it.
+  Shape shape;               // Of the feed. Only packets can be a board's.
+  double samples_per_s = 0;  // Complex ones, or pairs of real ones, if a correlator says. It need not be whole.
 };
 
 // The start that a stream's first valid frame implies. Throws BadInput if it had to be given.

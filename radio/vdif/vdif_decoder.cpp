@@ -49,6 +49,12 @@ void shift_by_half_the_band(Position position, std::span<std::byte> values) {
   }
 }
 
+template <std::size_t kSampleBytes>
+void pick(ByteView payload, std::size_t channels, std::size_t channel, std::span<std::byte> own) {
+  for (std::size_t at = 0; at < own.size(); at += kSampleBytes)
+    std::memcpy(&own[at], &payload[at * channels + channel * kSampleBytes], kSampleBytes);
+}
+
 // These two give level_of() by sums on bytes, which take a vector at a time where a table would take one.
 void expand_8_bits(ByteView payload, const VdifChoice& choice, std::byte* values) {
   const std::uint8_t sign = choice.twos_complement ? 0x80 : 0;
@@ -117,7 +123,15 @@ bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, Position po
                          Clipping& recent) {
   TL_ASSERT(values.size() == format.values() && payload.size() * 8 == format.samples() * format.step_bits());
   if (format.bits != bits_) tabulate(format.bits);
-  switch (format.channels == 1 ? bits_ : 0) {
+  const std::size_t sample_bits = std::size_t{format.parts} * bits_;
+  const bool has_whole_bytes = sample_bits % 8 == 0;
+  if (format.channels > 1 && has_whole_bytes) {
+    own_codes_.resize(payload.size() / format.channels);
+    sample_bits == 8 ? pick<1>(payload, format.channels, choice_.channel, own_codes_)
+                     : pick<2>(payload, format.channels, choice_.channel, own_codes_);
+    payload = own_codes_;
+  }
+  switch (format.channels == 1 || has_whole_bytes ? bits_ : 0) {
     case 1: expand<8>(payload, values.data()); break;
     case 2: expand<4>(payload, values.data()); break;
     case 4: expand_4_bits(payload, choice_, values.data()); break;

@@ -7,6 +7,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "radio/vdif/coding_check.hpp"
 #include "radio/vdif/vdif_header.hpp"
@@ -42,6 +43,7 @@ class VdifDecoder {
   // False if the digitiser has clipped so many that all are flagged instead. `position` is that of the first value.
   [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, Position position, std::span<std::byte> values,
                             Clipping& recent);
+  void choose_channel(std::uint32_t channel) { choice_.channel = channel; }
   const CodingCheck& coding() const { return coding_; }
 
  private:
@@ -53,6 +55,7 @@ class VdifDecoder {
   VdifChoice choice_;
   std::uint32_t bits_ = 0;
   std::array<std::array<std::byte, 8>, 256> levels_ = {};  // Of the codes in a byte, for `bits_`.
+  std::vector<std::byte> own_codes_;                       // Of the chosen channel.
   CodingCheck coding_;
 };
 

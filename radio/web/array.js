@@ -41,7 +41,7 @@ function drawSpectra(state, lines) {
   }
   pen.textAlign = "center";
   for (const channel of [0, 1, 2, 3, 4].map(quarter => quarter * last / 4)) {
-    pen.fillText(`${((state.first_hz + channel * state.step_hz) / 1e6).toFixed(3)} MHz`, x(channel), height - 4);
+    pen.fillText(`${(state.channels_hz[Math.round(channel)] / 1e6).toFixed(3)} MHz`, x(channel), height - 4);
   }
   pen.lineWidth = 1.5;
   for (const {powers, shade} of lines) {

@@ -37,6 +37,7 @@ constexpr Example kExamples[] = {
     {"import", "tidelock import archive --etcd http://etcd0:2379 --key key --trust observatory.pem"},
     {"ms", "tidelock read --dir night visibilities | tidelock ms graph.toml --to night.ms"},
     {"operate", "tidelock operate --dir night --orders orders.txt"},
+    {"orders", "tidelock orders --dir night > solution.txt"},
     {"picture", "tidelock picture sky-image.fits --to sky.png"},
     {"read", "tidelock read --dir night out --from 1000 --to 2000 > out.bin"},
     {"read", "tidelock read --etcd http://etcd0:2379 --key key out --follow | sha256sum"},

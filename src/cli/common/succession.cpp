@@ -36,6 +36,7 @@ class Predecessor {
   }
 
   const Graph& graph() const { return graph_; }
+  const Status& status() const { return status_; }
   RunId feeds_run() const { return status_.options.guest ? status_.options.guest->host : status_.run; }
 
   std::vector<std::int64_t> orders(const Handover& handover) {
@@ -89,6 +90,11 @@ void refuse_to_forget(const ClusterLocation& cluster, const RunOptions& options)
 
 Graph graph_of_run(ClusterLocation cluster, const std::string& name) {
   return Predecessor(std::move(cluster), name).graph();
+}
+
+OrdersSoFar orders_so_far(const ClusterLocation& cluster, const std::string& name, const Handover& handover) {
+  Predecessor run(cluster, name);
+  return {run.graph(), run.status(), run.orders(handover)};
 }
 
 std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const Status& status, NodeId node,

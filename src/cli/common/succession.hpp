@@ -9,6 +9,14 @@ namespace tidelock::cli {
 
 Graph graph_of_run(ClusterLocation cluster, const std::string& name);
 
+struct Handover;
+struct OrdersSoFar {
+  Graph graph;
+  Status status;
+  std::vector<std::int64_t> orders;  // As the family has them.
+};
+OrdersSoFar orders_so_far(const ClusterLocation& cluster, const std::string& name, const Handover& handover);
+
 // Of the session's run: a node's state at the cut, or nothing if it began there with new stages.
 std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const Status& status, NodeId node,
                                Round cut);
