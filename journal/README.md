@@ -119,6 +119,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [A stream is declared, and a jump must last](observatory/declared-streams.md)
 - [Frame numbers prove a rate, and a stream keeps to its hosts](observatory/proven-streams.md)
 - [A board is one feed, and a solution is part of the graph](observatory/a-board-is-one-feed.md)
+- [A stage in Python is a plugin that carries its text](observatory/stages-in-python.md)
 - [What a receiver cannot know](observatory/what-a-receiver-cannot-know.md)
 - [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)
 - [The cluster starts the receivers](observatory/sources.md)

@@ -13,7 +13,7 @@ pybind11_add_module(_native MODULE EXCLUDE_FROM_ALL NO_EXTRAS ${native_sources})
 target_link_libraries(_native PRIVATE tidelock_linux)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET default)
 
-file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py)
+file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py tidelock/*.hpp)
 if(TIDELOCK_RADIO)
   set(radio ${PROJECT_SOURCE_DIR}/radio)
   list(APPEND modules ${radio}/python/radio.py ${radio}/python/visibilities.py)
@@ -26,4 +26,5 @@ add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules
 # Debian's Python looks here under both /usr and /usr/local.
 set(destination lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages/tidelock)
 install(TARGETS _native DESTINATION ${destination} OPTIONAL)
-install(DIRECTORY ${package}/ DESTINATION ${destination} OPTIONAL FILES_MATCHING PATTERN *.py PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${package}/ DESTINATION ${destination} OPTIONAL FILES_MATCHING PATTERN *.py PATTERN *.hpp
+        PATTERN __pycache__ EXCLUDE)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from . import _native
+from . import _native, _stage_plugin
 from ._program import include_folders, program, succeed
 
 
@@ -67,10 +67,16 @@ class Graph:
 
 
 def build_plugin(source, *flags):
-    """Compiles a C++ file of stages as tidelock_add_plugin() would, and returns the path of the plugin beside it."""
+    """Compiles a file of stages, in C++ or Python, and returns the path of the plugin beside it."""
     plugin = Path(source).with_suffix(".so")
-    succeed(os.environ.get("CXX", "c++"), "-std=c++20", "-O3", "-ffp-contract=off", "-shared", "-fPIC",
-            "-fvisibility=hidden", "-Wl,--no-undefined", *(f"-I{folder}" for folder in include_folders()), source, "-o", plugin, *flags)
+    with tempfile.TemporaryDirectory() as folder:
+        if Path(source).suffix == ".py":
+            flags = *flags, *_stage_plugin.compiler_flags()
+            written = Path(folder, "stages.cpp")
+            written.write_text(_stage_plugin.source_of(Path(source)))
+            source = written
+        succeed(os.environ.get("CXX", "c++"), "-std=c++20", "-O3", "-ffp-contract=off", "-shared", "-fPIC",
+                "-fvisibility=hidden", "-Wl,--no-undefined", *(f"-I{folder}" for folder in include_folders()), source, "-o", plugin, *flags)
     return plugin
 
 

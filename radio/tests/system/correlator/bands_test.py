@@ -106,7 +106,8 @@ class Bands(Night):
         late *= np.exp(-2j * np.pi * 150e6 * (late_s + rate * np.arange(count) / 512000))
         spectra = [spectra_of(each) for each in (np.fft.ifft(wave), late)]
         spectra[1][64 * 16:65 * 16, 3] = -128 - 128j
-        layout = self.write("layout", f"name east_m north_m up_m delay_s rate_s_s\na 0 0 0 0 0\nb 0 0 0 {late_s} {rate}")
+        header = "name east_m north_m up_m delay_s rate_s_s"
+        layout = self.write("layout", f"{header}\na 0 0 0 0 0\nb 0 0 0 {late_s} {rate}")
         self.design("--layout", layout, "--site=-26,116", "--start", "2027-01-01T00:00", "--dut1", 0, *ARRAY[6:],
                     *FIELD, "--channelised")
         frames = [np.clip(np.rint(each.view(float)), -128, 127).astype(np.int8).tobytes() for each in spectra]

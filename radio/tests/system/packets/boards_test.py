@@ -116,8 +116,8 @@ class Boards(Night):
         design(delays_s)
         feeds = []
         for board in range(2):
-            parts = np.frombuffer(tidelock("sky", self.graph, f"board{board}", "--sky", sky, "--until", rounds), np.int8)
-            lanes = parts.astype(np.float32).view(np.complex64).reshape(-1, 4, 16, 128)
+            frames = tidelock("sky", self.graph, f"board{board}", "--sky", sky, "--until", rounds)
+            lanes = np.frombuffer(frames, np.int8).astype(np.float32).view(np.complex64).reshape(-1, 4, 16, 128)
             lanes *= gains[16 * board:16 * board + 16, None]
             feeds.append(np.clip(np.rint(lanes.view(np.float32)), -127, 127).astype(np.int8).tobytes())
         self.assertEqual(len(feeds[0]), rounds * 64 * samples * 2)
