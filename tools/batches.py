@@ -18,7 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-INCLUDE_FOLDERS = [ROOT / name for name in ("include", "src", "sim", "tests", "tests/fuzz", "stages", "")]
+INCLUDE_FOLDERS = [ROOT / name
+                   for name in ("include", "src", "sim", "tests", "tests/fuzz", "stages", "", "build/include")]
 MOST_FILES = 10
 INCLUDE = re.compile(r'^#include "(.+)"', re.M)
 DIRECTIVE = re.compile(r"^(?:using namespace (?!std::)|#define |#pragma ).*", re.M)  # These reach the next file.

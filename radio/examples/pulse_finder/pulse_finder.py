@@ -11,7 +11,7 @@ SPECTRA = 16  # In a round.
 class PulseFinder:
     """Gives, first in each frame, the sigmas of a pulse that has just left the foot of the band."""
 
-    def __init__(self, sizes, channels: int, frequency: float, bandwidth: float, dm=10.0):
+    def __init__(self, sizes: object, channels: int, frequency: float, bandwidth: float, dm: float = 10.0) -> None:
         hz = frequency + (np.arange(channels) / channels - 0.5) * bandwidth
         round_s = SPECTRA * channels / bandwidth
         self._ages = np.rint(DISPERSION * dm * (hz[0] ** -2 - hz ** -2) / round_s).astype(int)
@@ -19,7 +19,7 @@ class PulseFinder:
         self.usual = np.zeros(channels)
         self.seen = 0
 
-    def step(self, round, inputs, ports):
+    def step(self, round: int, inputs: tuple[np.ndarray, ...], ports: tuple[np.ndarray, ...]) -> None:
         parts = inputs[0].reshape(len(self.usual), -1).astype(np.int32)
         if (parts == -128).any() or not parts.any():  # Flagged or saturated, or the links have yet to fill.
             self.powers[round % len(self.powers)] = 0
