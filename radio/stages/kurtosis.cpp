@@ -1,6 +1,5 @@
 #include "radio/stages/kurtosis.hpp"
 
-#include <bit>
 #include <cmath>
 
 namespace tidelock::radio {
@@ -29,12 +28,14 @@ double kurtosis_below(double spectra, double sigmas) {
 
 }  // namespace
 
-KurtosisFlagger::KurtosisFlagger(std::vector<bool> kept, double sigmas, bool short_windows)
-    : kept_(std::move(kept)),
+KurtosisFlagger::KurtosisFlagger(std::vector<bool> kept, double sigmas, bool short_windows, const Kernels& kernels)
+    : kernels_(kernels),
+      kept_(std::move(kept)),
       short_windows_(short_windows),
       limits_(kWindowCells * kSpectraPerRound + 1, {0, 1}),
       window_(kWindowCells * kept_.size()),
-      totals_(kept_.size()) {
+      totals_(kept_.size()),
+      newest_(kept_.size()) {
   for (std::size_t count = kLeastSpectra; count < limits_.size(); ++count) {
     const auto m = static_cast<double>(count);
     const auto ratio = [&](double kurtosis) { return (kurtosis * (m - 1) / (m + 1) + 1) / m; };
@@ -42,27 +43,15 @@ KurtosisFlagger::KurtosisFlagger(std::vector<bool> kept, double sigmas, bool sho
   }
 }
 
-// A saturated value counts as the least that it could have been.
-KurtosisFlagger::Moments KurtosisFlagger::moments_of(const Cell& cell) {
-  Moments moments;
-  for (const std::int32_t both : std::bit_cast<std::array<std::int16_t, kSpectraPerRound>>(cell)) {
-    const std::int32_t re = ((both & 0xFF) ^ 0x80) - 0x80;
-    const std::int32_t im = both >> 8;
-    const std::uint32_t is_there = both != std::bit_cast<std::int16_t>(kFlagged) ? 1 : 0;
-    const std::uint32_t power = (re * re + im * im) & -is_there;
-    moments.count += is_there;
-    moments.sum += power;
-    moments.squares += power * power;
-  }
-  return moments;
-}
-
-bool KurtosisFlagger::ends_with_a_carrier(std::uint64_t cell, std::size_t channel) const {
+bool KurtosisFlagger::ends_with_a_carrier(const Rows& rows, std::size_t channel) const {
+  constexpr std::size_t kQuarter = kWindowCells / 4;
   Moments total;
-  for (std::size_t cells = 1; cells <= kWindowCells / 2; ++cells) {
-    const Moments& each = window_[(cell + 1 + kWindowCells - cells) % kWindowCells * totals_.size() + channel];
-    total = {total.count + each.count, total.sum + each.sum, total.squares + each.squares};
-    if (cells % (kWindowCells / 4) != 0) continue;
+  for (std::size_t first = 0; first < rows.size(); first += kQuarter) {
+#pragma GCC unroll 4
+    for (std::size_t row = first; row < first + kQuarter; ++row) {
+      const Moments& each = rows[row][channel];
+      total = {total.count + each.count, total.sum + each.sum, total.squares + each.squares};
+    }
     const double scale = static_cast<double>(total.sum) * total.sum;
     if (static_cast<double>(total.squares) < limits_.at(total.count).least_if_short * scale) return true;
   }
@@ -70,10 +59,14 @@ bool KurtosisFlagger::ends_with_a_carrier(std::uint64_t cell, std::size_t channe
 }
 
 void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
+  kernels_.take_moments(channels.first(newest_.size()), newest_.data());
+  Rows rows;
+  for (std::size_t age = 0; age < rows.size(); ++age)
+    rows[age] = &window_[(cell + kWindowCells - age) % kWindowCells * totals_.size()];
   Moments* oldest = &window_[cell % kWindowCells * totals_.size()];
   for (std::size_t channel = 0; channel < totals_.size(); ++channel, ++oldest) {
     if (kept_[channel]) continue;
-    const Moments newest = moments_of(channels[channel]);
+    const Moments newest = newest_[channel];
     Moments& total = totals_[channel];
     total = {total.count + newest.count - oldest->count, total.sum + newest.sum - oldest->sum,
              total.squares + newest.squares - oldest->squares};
@@ -82,7 +75,7 @@ void KurtosisFlagger::flag(std::uint64_t cell, std::span<Cell> channels) {
     const auto squares = static_cast<double>(total.squares);
     const double scale = static_cast<double>(total.sum) * total.sum;
     const bool is_like_noise = squares >= limits.least * scale && squares <= limits.most * scale;
-    if (is_like_noise && !(short_windows_ && ends_with_a_carrier(cell, channel))) continue;
+    if (is_like_noise && !(short_windows_ && ends_with_a_carrier(rows, channel))) continue;
     // What was saturated is still counted as that, or a gain that is far too high would pass for a carrier.
     for (Sample& value : channels[channel]) value = value == kSaturated ? kSaturated : kFlagged;
   }

@@ -5,7 +5,7 @@
 
 #include <tidelock/stage.hpp>
 
-#include "radio/stages/frames.hpp"
+#include "radio/stages/kernels/kernels.hpp"
 
 namespace tidelock::radio {
 
@@ -17,32 +17,29 @@ class KurtosisFlagger {
   // Noise is flagged about as often as a normal variable is `sigmas` from its mean. `kept` says of each channel whether
   // it is never flagged. A window that a carrier half fills looks like noise, so with `short_windows` it also looks for
   // one in the last quarter and the last half.
-  KurtosisFlagger(std::vector<bool> kept, double sigmas, bool short_windows);
+  KurtosisFlagger(std::vector<bool> kept, double sigmas, bool short_windows, const Kernels& kernels = chosen_kernels());
 
   void flag(std::uint64_t cell, std::span<Cell> channels);  // Call it for every cell, in order.
   void state(State& state) { state(window_, totals_); }
 
  private:
-  // Of the power, in whole numbers, so that what leaves the window leaves no trace.
-  struct Moments {
-    std::uint32_t count = 0;
-    std::uint32_t sum = 0;
-    std::uint64_t squares = 0;
-  };
   struct Limits {
     double least = 0;
     double most = 0;
     double least_if_short = 0;
   };
 
-  static Moments moments_of(const Cell& cell);
-  bool ends_with_a_carrier(std::uint64_t cell, std::size_t channel) const;
+  using Rows = std::array<const Moments*, kWindowCells / 2>;  // Of the window, from the newest back.
 
+  bool ends_with_a_carrier(const Rows& rows, std::size_t channel) const;
+
+  const Kernels& kernels_;
   std::vector<bool> kept_;
   bool short_windows_;
   std::vector<Limits> limits_;   // By count: of squares / sum^2.
   std::vector<Moments> window_;  // [kWindowCells][channels]
-  std::vector<Moments> totals_;
+  std::vector<Moments> totals_;  // They are whole numbers, so what leaves the window leaves no trace.
+  std::vector<Moments> newest_;
 };
 
 }  // namespace tidelock::radio

@@ -202,3 +202,31 @@ inline bool reaches_limits(std::span<const Sample> samples) {
   }
   return least < 3;
 }
+
+// A cell is one vector on any CPU. A power is below 2^15, so its three sums fit one word, and are added up together.
+inline void take_moments(std::span<const Cell> cells, Moments* moments) {
+  using Spectra = std::int16_t __attribute__((vector_size(sizeof(Cell))));
+  using Powers = std::uint16_t __attribute__((vector_size(sizeof(Cell))));
+  using Twos = std::uint32_t __attribute__((vector_size(sizeof(Cell))));
+  using Fours = std::uint64_t __attribute__((vector_size(sizeof(Cell))));
+  constexpr int kSquaresBits = 36;
+  constexpr int kSumBits = 20;
+  for (const Cell& cell : cells) {
+    Spectra both;
+    std::memcpy(&both, &cell, sizeof both);
+    const Spectra is_there = both != __builtin_bit_cast(std::int16_t, kFlagged);
+    const auto re = reinterpret_cast<Powers>(reinterpret_cast<Spectra>(reinterpret_cast<Powers>(both & is_there) << 8) >> 8);
+    const auto im = reinterpret_cast<Powers>((both & is_there) >> 8);
+    const auto powers = reinterpret_cast<Twos>(re * re + im * im);
+    const Twos even = powers & 0xFFFF;
+    const Twos odd = powers >> 16;
+    const auto there = reinterpret_cast<Twos>(is_there);
+    const auto squares = reinterpret_cast<Fours>(even * even + odd * odd);
+    const auto sums = reinterpret_cast<Fours>(even + odd + (((there & 1) + (there >> 31)) << kSumBits));
+    const Fours all = (squares & 0xFFFFFFFF) + (squares >> 32) + ((sums + (sums >> 32)) << kSquaresBits);
+    const std::uint64_t total = all[0] + all[1] + all[2] + all[3];
+    *moments++ = {static_cast<std::uint32_t>(total >> (kSquaresBits + kSumBits)),
+                  static_cast<std::uint32_t>(total >> kSquaresBits) & ((1U << kSumBits) - 1),
+                  total & ((std::uint64_t{1} << kSquaresBits) - 1)};
+  }
+}

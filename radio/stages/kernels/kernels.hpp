@@ -112,6 +112,14 @@ struct BeamSums {
   std::int32_t saturated[kSpectraPerRound] = {};
 };
 
+// Of the power of the spectra that are not flagged, in whole numbers. A saturated one counts as the least that it could
+// have been.
+struct Moments {
+  std::uint32_t count = 0;
+  std::uint32_t sum = 0;
+  std::uint64_t squares = 0;
+};
+
 struct NoiseKey {
   std::uint32_t outer = 0;
   std::uint32_t inner = 0;
@@ -137,7 +145,8 @@ struct Kernels {
   std::size_t largest_radix;  // That the registers hold.
   std::size_t factor_bytes;
   void (*channelise)(const Channelise& job);
-  bool (*reaches_limits)(std::span<const Sample> samples);  // Whether any part is 127, -127 or -128.
+  bool (*reaches_limits)(std::span<const Sample> samples);              // Whether any part is 127, -127 or -128.
+  void (*take_moments)(std::span<const Cell> cells, Moments* moments);  // One for each.
   // Writes the next batch of factors, and says if they are small enough for a shorter way. No part of a sample is -128.
   bool (*split)(std::span<const Series> inputs, const Factors& factors);
   void (*cross_multiply)(const Factors& factors, Tile* tiles);  // Adds to a triangle of tiles.

@@ -57,8 +57,8 @@ void cross_multiply(const Factors& factors, Tile* tiles) {
 
 }  // namespace
 
-const Kernels kScalarKernels = {"scalar",       4,       sizeof(Series), channelise, reaches_limits, split,
-                                cross_multiply, nullptr, count_both_bad, add_beam,   make_noise,     add_filtered,
-                                digitise};
+const Kernels kScalarKernels = {"scalar",     4,          sizeof(Series), channelise, reaches_limits,
+                                take_moments, split,      cross_multiply, nullptr,    count_both_bad,
+                                add_beam,     make_noise, add_filtered,   digitise};
 
 }  // namespace tidelock::radio

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstdlib>
 
 #include "radio/stages/correction.hpp"
@@ -46,6 +47,27 @@ TEST_P(SameBits, FromTheSky) {
     for (rig.round = first; rig.round < first + 8;) digest_.step(rig);
   }
   EXPECT_EQ(digest_.value, 0x80DDD31FBD5B50AFU);
+}
+
+TEST_P(SameBits, FromTheMomentsOfAnySample) {
+  std::vector<Cell> cells(2 << 16);
+  for (std::size_t bits = 0; bits < cells.size() / 2; ++bits) {
+    cells[2 * bits].fill(std::bit_cast<Sample>(static_cast<std::uint16_t>(bits)));
+    for (Sample& value : cells[2 * bits + 1])
+      value = random_() % 4 == 0 ? kFlagged : std::bit_cast<Sample>(static_cast<std::uint16_t>(random_()));
+  }
+  std::vector<Moments> moments(cells.size());
+  chosen_kernels().take_moments(cells, moments.data());
+  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
+    Moments plain;
+    for (const Sample value : cells[cell]) {
+      if (value == kFlagged) continue;
+      const std::uint32_t power = value.re * value.re + value.im * value.im;
+      plain = {plain.count + 1, plain.sum + power, plain.squares + std::uint64_t{power} * power};
+    }
+    const Moments& taken = moments[cell];
+    ASSERT_EQ(std::tie(taken.count, taken.sum, taken.squares), std::tie(plain.count, plain.sum, plain.squares)) << cell;
+  }
 }
 
 TEST_P(SameBits, FromTheFilterBank) {
