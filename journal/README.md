@@ -60,6 +60,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Ticks that were too long for 20,000 rounds/s](clocks/shorter-ticks.md)
 - [The clocks follow the antennas](clocks/following-the-feeds.md)
 - [Elastic against greedy pacing, behind shallow links](clocks/against-greedy.md)
+- [Links rest low, and every period follows from the latency](clocks/resting-low.md)
 
 **Moving and saving frames**
 

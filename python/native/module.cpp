@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client.hpp"
+#include "clock/rest.hpp"
 #include "gil.hpp"
 #include "linux/cluster/cluster_reader.hpp"
 #include "linux/cluster/last_status.hpp"
@@ -33,11 +34,13 @@ void stop(const ClusterLocation& cluster) { Client(cluster.resolve(), Unlocked::
 
 // Returns the run's name.
 std::string submit(const ClusterLocation& cluster, const std::string& path, std::optional<Round> rounds,
-                   std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
-                   std::optional<Round> retain, std::uint32_t machines, bool fixed_heads, double timeout_s) {
+                   std::optional<double> rate, std::optional<double> latency_s, Pacing pacing,
+                   std::optional<std::uint32_t> synthetic, std::optional<Round> retain, std::uint32_t machines,
+                   bool fixed_heads, double timeout_s) {
   const Graph graph = load_graph(path).graph;
+  const double per_s = rate.value_or(graph.rate);
   const RunOptions options{.rounds = std::min(rounds.value_or(kForever), kForever),
-                           .clock = {.pacing = pacing, .rate = rate.value_or(graph.rate)},
+                           .clock = {pacing, per_s, choose_latency_ms(graph, per_s, latency_s)},
                            .synthetic = synthetic,
                            .retain = std::min(retain.value_or(kForever), kForever),
                            .machines = machines,

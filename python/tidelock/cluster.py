@@ -73,7 +73,8 @@ class Cluster:
         self._options = [f"--{option}={value}" for option, value in options.items() if value]
 
     def submit(self, graph, *, name=None, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None,
-               machines=None, fixed_heads=False, timeout=300, feeds_of=None, start=None, stop=None, after=None):
+               machines=None, fixed_heads=False, timeout=300, feeds_of=None, start=None, stop=None, after=None,
+               latency=None):
         """Starts or resumes a Graph or a graph file, as `tidelock submit` does. Returns the run's name once it runs.
 
         With `feeds_of`, it follows that run's feeds. `start` and `stop` are each a round, a datetime or "now".
@@ -88,10 +89,10 @@ class Cluster:
             if (feeds_of, start, stop, after) != (None, None, None, None):
                 words = flags({"feeds-of": feeds_of, "from": start, "to": stop, "name": name, "rounds": rounds, "rate": rate, "after": after,
                                "pacing": pacing, "synthetic": synthetic, "retain": retain, "wait": timeout,
-                               "machines": machines or self._machines})
+                               "latency": latency, "machines": machines or self._machines})
                 return json.loads(self._command("submit", anchored(path), "--json", *words, *["--fixed-heads"] * fixed_heads))["name"]
-            name = self._of(name).submit(path, rounds, 0 if rate == "max" else rate, pacings[pacing], synthetic, retain,
-                                         machines or self._machines, fixed_heads, timeout)
+            name = self._of(name).submit(path, rounds, 0 if rate == "max" else rate, latency, pacings[pacing], synthetic,
+                                         retain, machines or self._machines, fixed_heads, timeout)
         self._await_state({"running", "done"}, timeout, name)
         return name
 

@@ -100,9 +100,10 @@ void Sky::judge_deletion(const std::string& name, const ByteSet& bytes) {
   const std::optional<LogId> log = log_of(name);
   if (!log || cluster_.plan().state == RunState::deleted) return;
   const LogLayout& layout = cluster_.plan().logs[*log];
-  const ByteSet wanted = bytes.within(bytes_of({layout.trimmed, cluster_.plan().options.rounds}, layout.frame_bytes));
-  const bool is_part_of_last_round = !cluster_.plan().under_way() && wanted.count() < layout.frame_bytes;
-  if (wanted.empty() || is_part_of_last_round) return;
+  ByteSet wanted = bytes.within(bytes_of({layout.trimmed, cluster_.plan().options.rounds}, layout.frame_bytes));
+  // The round in which a stream ends never becomes whole.
+  if (!cluster_.plan().under_way()) wanted.remove({wanted.end() / layout.frame_bytes * layout.frame_bytes, kForever});
+  if (wanted.empty()) return;
   Feed& feed = feeds_.at(name);
   const Round last = (wanted.end() - 1) / layout.frame_bytes;
   check(is_saved(*log, last), "wanted", "samples of round {} of {} were deleted before it was saved", last, name);

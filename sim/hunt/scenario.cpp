@@ -39,6 +39,7 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   // Either the schedule or one slow node spreads the rounds over the storm.
   const Duration round_period = scenario.storm / options.rounds;
   options.clock = {random.pick(kPacings), random.chance(0.6) ? 1 / to_seconds(round_period) : 0};
+  if (options.rounds % 2 == 1) options.clock.latency_ms = static_cast<std::uint32_t>(options.rounds * 37 % 700);
   for (std::size_t i = 0; i < scenario.graph.nodes.size(); ++i) {
     scenario.round_cost.push_back(random.any_scale(1us, round_period / 4));
   }

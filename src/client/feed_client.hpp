@@ -12,6 +12,7 @@ class FeedClient : public LogWriter {
       : LogWriter(view.access(), log, first, window_bytes, view.sender_of(log)),
         ticker_(view.loop(), 25ms, [this, &view, log] {
           view.check_run_exists();
+          follow(view.plan().options.clock);
           if (finds_log_idle()) view.wake_feed(log);
           // Hundreds of feeds on a saturated disk all wait a little. Those that have lost their head wait for ever.
           if (!connected() || waited() > 4 * view.plan().report_period()) view.hurry();

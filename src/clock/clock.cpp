@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "clock/periods.hpp"
 #include "clock/ticks.hpp"
 
 namespace tidelock {
@@ -21,6 +22,11 @@ constexpr Duration kShortestTurn = 100us;
 constexpr Duration kLongestTurn = 1ms;
 constexpr Round kTightLead = 16;
 
+Duration longest_tick(const ClockSettings& settings, const ClockSite& site) {
+  const double factor = static_cast<double>(site.least_rest) / frames_to_steer(settings.rate);
+  return kLongestTick * static_cast<int>(std::clamp<double>(factor, 1, period_factor(settings)));
+}
+
 // A power of two, so that the ticks of nodes with different links still fall together.
 Round coasting_step(double rate, double slack) {
   return std::bit_floor(static_cast<Round>(std::clamp(rate * to_seconds(kLongestTick), 1.0, std::max(1.0, slack))));
@@ -31,13 +37,15 @@ Round coasting_step(double rate, double slack) {
 Clock::Clock(ClockSettings settings, ClockSite site, Round round, Time now)
     : settings_(settings),
       site_(site),
+      longest_tick_(longest_tick(settings, site)),
       coasting_step_(coasting_step(settings.rate, site.slack)),
       phase_(static_cast<double>(round)),
       last_tick_(now) {}
 
 Round Clock::rounds_per_tick() const {
   const double most = coasting() ? 2 * site_.slack : std::ceil(1.5 * step_);
-  return static_cast<Round>(std::clamp(capacity() * to_seconds(kLongestTurn), 1.0, most));
+  return static_cast<Round>(
+      std::clamp(capacity() * to_seconds(kLongestTurn * (longest_tick_ / kLongestTick)), 1.0, most));
 }
 
 // A loop that holds only a few frames would run one node at a time, if each took them all at once.
@@ -49,16 +57,18 @@ Round Clock::rounds_per_turn() const {
 double Clock::scheduled_at(const ClockReading& reading) const {
   constexpr auto kAll = static_cast<double>(kForever);
   if (settings_.rate == 0) return kAll;
-  return std::clamp(to_seconds(reading.now - reading.schedule_origin) * settings_.rate, 0.0, kAll);
+  const double due = to_seconds(reading.now - reading.schedule_origin) * settings_.rate;
+  return std::clamp(due + static_cast<double>(site_.lead), 0.0, kAll);
 }
 
 // When the schedule allows the rounds below this one.
 Time Clock::time_of(double round, const ClockReading& reading) const {
-  return settings_.rate == 0 ? reading.now : reading.schedule_origin + from_seconds(round / settings_.rate) + 1us;
+  if (settings_.rate == 0) return reading.now;
+  return reading.schedule_origin + from_seconds((round - static_cast<double>(site_.lead)) / settings_.rate) + 1us;
 }
 
 double Clock::choose_step(double rate, double slack) const {
-  const double wanted = std::min(slack / kTicksPerSlack, rate * to_seconds(kLongestTick));
+  const double wanted = std::min(slack / kTicksPerSlack, rate * to_seconds(longest_tick_));
   return std::max({1.0, wanted, rate * shortest_tick_s(site_.nodes_per_core) * (coasting() ? kHysteresis : 1)});
 }
 

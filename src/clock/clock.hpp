@@ -25,6 +25,8 @@ struct ClockSite {
   Round least_lead = 0;  // The least that any of its links lets one end lead the other: `delay`, or `bound - delay`.
   double nodes_per_core = 0;
   Round replays_to = 0;  // The others wait for it until then, so it does not keep to their rate.
+  Round lead = 0;        // Over the schedule.
+  Round least_rest = 0;  // The fewest frames that any of its links rests with, or has room for then.
 };
 
 struct ClockReading {
@@ -66,6 +68,7 @@ class Clock {
 
   ClockSettings settings_;
   ClockSite site_;
+  Duration longest_tick_;
   Round coasting_step_;
   Steering steering_ = Steering::starting;
   CapacityEstimate capacity_;

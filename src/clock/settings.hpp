@@ -21,7 +21,7 @@ inline const std::map<std::string, Pacing> kPacings{
 struct ClockSettings {
   Pacing pacing = Pacing::elastic;
   double rate = 0;               // The schedule, in rounds per second; 0 for none.
-  std::uint32_t latency_ms = 0;  // From a feed to the reader, while all is well. With 0, each link rests at its delay.
+  std::uint32_t latency_ms = 0;  // From a feed to the reader; see rest.hpp. With 0, each link rests at its delay.
   TL_FIELDS(pacing, rate, latency_ms)
   bool operator==(const ClockSettings&) const = default;
 };

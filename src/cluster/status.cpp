@@ -257,7 +257,7 @@ Round Status::progress() const {
 
 double Status::lag_s() const {
   if (state != RunState::running || options.clock.rate == 0) return 0;
-  const Round due = std::min(scheduled, sampled);
+  const Round due = std::min(std::min(scheduled, sampled) + output_lead, options.rounds);
   return static_cast<double>(due - std::min(due, progress())) / options.clock.rate;
 }
 
@@ -338,6 +338,7 @@ std::string to_json(const Status& status) {
             {"round", status.progress()},
             {"lag_s", status.lag_s()},
             {"feed_lag_s", status.feed_lag_s},
+            {"latency_s", status.options.clock.latency_ms / 1000.0},
             {"held_back_by", to_json(status.held_back_by)},
             {"overloaded", status.overloaded},
             {"unix_ms", status.unix_ms},

@@ -124,6 +124,7 @@ struct Status {
   std::uint32_t others_in_doubt = 0;  // Other runs that may lack redundancy.
   bool overloaded = false;  // It cannot keep to its schedule, though it has its input, and no one machine is to blame.
   double feed_lag_s = 0;    // How far behind the schedule the clocks keep, for the latest feed; see FeedLag.
+  Round output_lead = 0;    // How far ahead of the schedule its outputs should be; see clock/rest.hpp.
   KeptCheckpoints kept;
   std::map<std::string, Pin> pins;
   Findings findings;
@@ -140,8 +141,8 @@ struct Status {
   std::map<std::uint32_t, Topic> topics;  // By place in `problems`.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
-            kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time,
-            room_s, sampled, expiring, is_redundant, link_count, bridge_s, topics)
+            kept, pins, findings, audited, feed_lag_s, output_lead, overloaded, unproven, cannot_go_on, next_name,
+            has_start_time, room_s, sampled, expiring, is_redundant, link_count, bridge_s, topics)
 
   void check() const;
 

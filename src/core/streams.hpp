@@ -45,7 +45,6 @@ struct StreamState {
   Round settled = 0;      // It will add no byte below this, unless its stamps go back.
   Duration silent_for{};  // By the receiver's own clock.
   Duration hold{};  // For how long its command says that another machine is to be awaited; 0 if that is not known.
-  bool is_from_disk = false;        // Some of `held` has waited so long that it was moved there.
   std::uint64_t dropped_bytes = 0;  // Wanted, and given up for want of room.
   std::string trouble;              // How its last process ended, or what the present one complains of.
 };

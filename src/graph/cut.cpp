@@ -1,24 +1,13 @@
 #include "graph/cut.hpp"
 
-#include <queue>
 #include <utility>
+
+#include "graph/paths.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr PartId kNoPart = std::numeric_limits<PartId>::max();
-
-enum class Way { ahead, behind };
-
-// Calls visit(neighbour, lead): the neighbour can get at most `lead` rounds ahead of `node`, or behind it.
-template <class Visit>
-void for_each_neighbour(const Graph& graph, NodeId node, Way way, Visit visit) {
-  const auto lead = [&](const LinkSpec& link, Way by_delay) {
-    return way == by_delay ? link.delay : link.bound - link.delay;
-  };
-  for (const LinkId id : graph.nodes[node].links) visit(graph.links[id].to, lead(graph.links[id], Way::ahead));
-  for (const LinkId id : graph.nodes[node].inputs) visit(graph.links[id].from, lead(graph.links[id], Way::behind));
-}
 
 // Labels the part of `first`, and returns the nodes that stop at the cut's own round: its sources, or else `first`.
 std::vector<NodeId> label_part(const Graph& graph, NodeId first, CutShape& shape) {
@@ -29,30 +18,12 @@ std::vector<NodeId> label_part(const Graph& graph, NodeId first, CutShape& shape
     const NodeId node = pending.back();
     pending.pop_back();
     if (graph.nodes[node].inputs.empty()) sources.push_back(node);
-    for_each_neighbour(graph, node, Way::ahead, [&](NodeId neighbour, Round) {
+    for_each_neighbour(graph, node, Way::ahead, [&](NodeId neighbour, const LinkSpec&, Way) {
       if (std::exchange(shape.part[neighbour], shape.parts) == kNoPart) pending.push_back(neighbour);
     });
   }
   ++shape.parts;
   return sources.empty() ? std::vector{first} : sources;
-}
-
-std::vector<Round> shortest_paths(const Graph& graph, const std::vector<Round>& stops, Way way) {
-  using Reached = std::pair<Round, NodeId>;
-  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;
-  for (NodeId node = 0; node < stops.size(); ++node) {
-    if (stops[node] != kForever) nearest.emplace(stops[node], node);
-  }
-  std::vector<Round> rounds = stops;
-  while (!nearest.empty()) {
-    const Reached next = nearest.top();
-    nearest.pop();
-    if (next.first > rounds[next.second]) continue;
-    for_each_neighbour(graph, next.second, way, [&](NodeId node, Round lead) {
-      if (next.first + lead < rounds[node]) nearest.emplace(rounds[node] = next.first + lead, node);
-    });
-  }
-  return rounds;
 }
 
 }  // namespace

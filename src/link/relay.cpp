@@ -20,9 +20,12 @@ constexpr std::size_t kWorthSharingBytes = 4 * kMiB;  // That all its links can 
 Trunk::Timing timing_for(const RelayJob& job, MachineId peer) {
   constexpr int kShares = 16;
   const bool watches = std::ranges::count(job.watchers, peer) > 0;
-  return {job.rounds_per_s, std::min(kHoldPerTrunk * std::ssize(job.cells), kUnwatchedSilence * 3 / 4),
-          watches ? job.watch_period : kUnwatchedSilence, (1.0 + (job.self + peer) % kShares) / kShares,
-          job.peers.size() >= kManyTrunks};
+  return {job.rounds_per_s,
+          std::min(kHoldPerTrunk * std::ssize(job.cells), kUnwatchedSilence * 3 / 4),
+          watches ? job.watch_period : kUnwatchedSilence,
+          (1.0 + (job.self + peer) % kShares) / kShares,
+          job.peers.size() >= kManyTrunks,
+          job.period_factor};
 }
 
 // The later cell does, since the other is ready for it.

@@ -23,8 +23,9 @@ struct Crossing {
   LinkId link = 0;
   CellId peer;
   RingPlace ring;
-  std::uint32_t lead = 0;  // How many rounds the far node can get ahead of the near one.
-  Round first = 0;         // The frame at which the ring began.
+  std::uint32_t lead = 0;      // How many rounds the far node can get ahead of the near one.
+  Round first = 0;             // The frame at which the ring began.
+  std::uint32_t spare = lead;  // How many of those rounds it has in hand, on schedule.
 
   bool outbound() const { return ring.reader == kRelayBell; }
 };
@@ -46,6 +47,7 @@ struct RelayJob {
   std::vector<MachineId> watchers;                       // The peers that hear from it often, whatever its nodes do,
   Duration watch_period = kKeepAlivePeriod;              // and how often.
   std::set<CellId> cells;                                // It has a trunk to each.
+  int period_factor = 1;                                 // See clock/periods.hpp.
 
   CellId cell() const { return {self, generation}; }
 };

@@ -38,8 +38,8 @@ std::uint64_t passed_on(Beacon beacon, const Trunk::Timing& timing) {
 
 void Trunk::add(const Crossing& crossing) {
   TL_ASSERT(ends_.empty() || ends_.back().link < crossing.link);
-  const Round most_held =
-      std::max(1U, crossing.lead / (crossing.ring.frame_bytes < kThickFrameBytes ? 4 : kUnnoticedShare));
+  const std::uint32_t share = crossing.ring.frame_bytes < kThickFrameBytes ? 4 : kUnnoticedShare;
+  const Round most_held = std::max(1U, std::min(crossing.lead / share, crossing.spare / 4));
   ends_.push_back(
       {crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), crossing.lead, most_held, crossing.first});
   Ring& ring = ends_.back().ring;
@@ -119,7 +119,7 @@ void Trunk::beat() {
 }
 
 Round Trunk::frames_to_gather(const End& end) const {
-  const Round ample = std::min<Round>(kAmpleBytes / round_bytes_, end.lead / kUnnoticedShare);
+  const Round ample = timing_.period_factor * std::min<Round>(kAmpleBytes / round_bytes_, end.lead / kUnnoticedShare);
   const Round enough = std::max(kEnoughBytes / round_bytes_, kWorthAnEntryBytes / end.ring.place().frame_bytes);
   return std::clamp<Round>(std::max(enough, ample), 1, end.most_held);
 }
@@ -151,8 +151,9 @@ void Trunk::queue_all_credit() {
 // The slots are sent without a copy. None is overwritten while it waits, since only this connection brings credit.
 void Trunk::queue_frames(End& end) {
   const std::size_t frame_bytes = end.ring.place().frame_bytes;
+  const std::size_t batch_bytes = timing_.period_factor * kBatchBytes;
   for (const Round written = end.count(); end.told < written;) {
-    const Round most = std::max<Round>(1, (kBatchBytes - body_bytes_) / frame_bytes);
+    const Round most = std::max<Round>(1, (batch_bytes - body_bytes_) / frame_bytes);
     const ByteView slots = end.ring.run(end.told, std::min(written, end.told + most));
     const auto count = static_cast<std::uint32_t>(slots.size() / frame_bytes);
     entries_.push_back({end.link, count, end.told, passed_on(end.ring.writer_beacon(), timing_)});
@@ -160,7 +161,7 @@ void Trunk::queue_frames(End& end) {
     body_bytes_ += slots.size();
     end.told += count;
     if (end.told == end.window_end()) entries_.push_back({kWantsCredit});
-    if (body_bytes_ >= kBatchBytes) send_queued();
+    if (body_bytes_ >= batch_bytes) send_queued();
   }
   if (end.step && end.told >= end.ring.written()) end.step.reset();
 }

@@ -5,9 +5,9 @@
 // so either cell may have started from a cut that the other has long passed.
 //
 // A message costs as much as tens of kilobytes, so after sending one the trunk gathers: it holds back what follows
-// until there is enough for another. It never holds more than a quarter of a link's lead, so every cycle of waits keeps
-// most of its rounds in motion, nor for longer than those rounds should take. After a quiet spell, the first frame goes
-// at once.
+// until there is enough for another. It never holds more than a quarter of what the far node has in hand, so every
+// cycle of waits keeps most of its rounds in motion, nor for longer than those rounds should take. After a quiet spell,
+// the first frame goes at once.
 //
 // Hundreds of deep links may all have a backlog for one machine, and would queue seconds of it in the network, ahead of
 // that machine's pings and its feed. So among many trunks, only 3/8 of a lead is on its way at a time. A new connection
@@ -35,6 +35,7 @@ class Trunk {
     Duration longest_silence = kKeepAlivePeriod;
     double first_share = 1;  // Of a full message, after a quiet spell. Trunks differ, so they do not send all at once.
     bool is_one_of_many = false;
+    int period_factor = 1;  // Its messages are that much longer.
   };
 
   // `gauge`, if there is one, must outlast it.

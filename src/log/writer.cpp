@@ -13,7 +13,6 @@ constexpr std::size_t kMostGatheredBytes = 7 * kLogBatchBytes / 4;
 constexpr std::size_t kOpeningBytes = 6 * kLogBatchBytes;
 constexpr std::size_t kUsuallyInFlight = 2;  // Messages.
 constexpr Duration kOutputPeriod = 8ms;      // Somebody waits for it, and a run has few.
-constexpr Duration kFeedPeriod = 16ms;
 constexpr Duration kClaimPeriod = 100ms;
 }  // namespace
 
@@ -50,12 +49,13 @@ void LogWriter::push_parts(Buffers parts) {
   const Round count = bytes / frame_bytes_;
   TL_ASSERT(count > 0 && count <= room() && bytes % frame_bytes_ == 0);
   if (settled()) progress_at_ = access_.loop.now();
-  if ((end_ - sent_) * frame_bytes_ + bytes > kMostGatheredBytes) send_gathered();
+  const std::size_t worth_sending_bytes = period_factor_ * kWorthSendingBytes;
+  if ((end_ - sent_) * frame_bytes_ + bytes > period_factor_ * kMostGatheredBytes) send_gathered();
   const bool is_first = gathered_.empty();
   std::ranges::move(parts, std::back_inserter(gathered_));
   end_ += count;
-  const bool fills_window = (end_ - sent_) * frame_bytes_ >= std::max(kWorthSendingBytes, window_ * frame_bytes_ / 4);
-  if (room() == 0 || fills_window || bytes >= kWorthSendingBytes) return send_gathered();
+  const bool fills_window = (end_ - sent_) * frame_bytes_ >= std::max(worth_sending_bytes, window_ * frame_bytes_ / 4);
+  if (room() == 0 || fills_window || bytes >= worth_sending_bytes) return send_gathered();
   if (is_first) send_in_time();
 }
 
@@ -67,7 +67,7 @@ void LogWriter::send_in_time() {
 
 Duration LogWriter::time_to_gather() const {
   const int shifts = shifts_for(access_.directory, layout().tail.ensemble);
-  const Duration period = layout().is_feed ? kFeedPeriod * shifts : kOutputPeriod;
+  const Duration period = layout().is_feed ? kShortestFeedPeriod * std::max(shifts, period_factor_) : kOutputPeriod;
   // A head that is late may have more messages than it can handle, so it gets fewer, and fuller ones.
   const Duration interval = unacked_.size() <= kUsuallyInFlight       ? period
                             : unacked_.size() == kUsuallyInFlight + 1 ? 32ms
@@ -76,7 +76,7 @@ Duration LogWriter::time_to_gather() const {
   if (wait <= 0ms || !layout().is_feed) return wait;
   // To its shift's nearest turn, by a clock that all senders share.
   const auto shift = static_cast<int>(std::size_t{log_} * shifts / access_.directory.logs.size());
-  return wait + period / 2 - (access_.loop.unix_time() + kFeedPeriod * shift + wait + period / 2) % period;
+  return wait + period / 2 - (access_.loop.unix_time() + period / shifts * shift + wait + period / 2) % period;
 }
 
 // A later recovery may never have heard of that epoch, and may go on with a lower one.

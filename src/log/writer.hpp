@@ -9,13 +9,18 @@
 
 #include <deque>
 
+#include "clock/periods.hpp"
 #include "log/fetcher.hpp"
 
 namespace tidelock {
 
+inline constexpr Duration kShortestFeedPeriod = 16ms;
+
 class LogWriter {
  public:
   LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender = {});
+
+  void follow(const ClockSettings& clock) { period_factor_ = period_factor(clock); }  // For a feed.
 
   Round end() const { return end_; }
   Round acked() const { return acked_; }
@@ -62,6 +67,7 @@ class LogWriter {
   Sender sender_;
   std::size_t frame_bytes_;
   Round window_;
+  int period_factor_ = 1;
   Round acked_;
   Round end_;
   Round sent_;

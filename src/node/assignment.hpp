@@ -31,10 +31,11 @@ struct NodeSetup {
 // An input or a port.
 struct RingEnd {
   RingPlace ring;
-  bool is_link = false;     // Otherwise a feed or an output, which the agent moves to or from its log.
-  std::uint32_t delay = 0;  // How far ahead of its own round the writer writes.
-  std::uint32_t held = 0;   // For a port, how many frames the link holds at a cut.
-  TL_FIELDS(ring, is_link, delay, held)
+  bool is_link = false;        // Otherwise a feed or an output, which the agent moves to or from its log.
+  std::uint32_t delay = 0;     // How far ahead of its own round the writer writes.
+  std::uint32_t held = 0;      // For a port, how many frames the link holds at a cut.
+  std::uint32_t rest = delay;  // How many it holds on schedule.
+  TL_FIELDS(ring, is_link, delay, held, rest)
 };
 
 // For a node in a branch (agent/cell/crowding.hpp): the ring by which frames leave the branch.
@@ -59,7 +60,9 @@ struct Assignment {
   bool blank = false;  // There is no snapshot, though the cut is not 0: the stage starts new, and its links with zeros.
   Round replays_to = 0;    // Its neighbours have gone on, so until this round it runs as fast as it can.
   Round stage_starts = 0;  // Until this round it writes zeros; see graph/late_start.hpp.
-  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet, blank, replays_to, stage_starts)
+  Round lead = 0;          // See clock/rest.hpp.
+  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet, blank, replays_to, stage_starts,
+            lead)
 
   // The nodes that the scheduler keeps on one core with this one.
   Bells branch() const {

@@ -65,7 +65,7 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   if (!blank) restore(snapshot);
   gauges_.clear();
   const auto add_gauge = [&](Gauge::End side, const RingEnd& end) {
-    gauges_.emplace_back(side, end.ring.bound(), resting_frames(end.delay, end.ring.bound(), assignment_.clock.rate));
+    gauges_.emplace_back(side, end.ring.bound(), resting_frames(end.rest, end.ring.bound(), assignment_.clock.rate));
   };
   for (const RingEnd& end : assignment_.inputs) add_gauge(Gauge::End::reader, end);
   for (const RingEnd& end : assignment_.ports) add_gauge(Gauge::End::writer, end);
@@ -123,11 +123,13 @@ void Node::checkpoint(Round cut, ByteView heading) {
 }
 
 ClockSite Node::site() const {
-  ClockSite site{kMostSlack, kForever, assignment_.nodes_per_core, assignment_.replays_to};
+  ClockSite site{kMostSlack, kForever, assignment_.nodes_per_core, assignment_.replays_to, assignment_.lead, kForever};
   for (const auto* ends : {&assignment_.inputs, &assignment_.ports}) {
     for (const RingEnd& end : *ends) {
       site.slack = std::min(site.slack, end.ring.bound() / 2.0);
-      if (end.is_link) site.least_lead = std::min<Round>({site.least_lead, end.delay, end.ring.bound() - end.delay});
+      if (!end.is_link) continue;
+      site.least_lead = std::min<Round>({site.least_lead, end.delay, end.ring.bound() - end.delay});
+      site.least_rest = std::min<Round>({site.least_rest, end.rest, end.ring.bound() - end.rest});
     }
   }
   return site;

@@ -3,6 +3,7 @@
 #include "agent/cell/crowding.hpp"
 #include "agent/cell/history.hpp"
 #include "agent/cell/watchers.hpp"
+#include "clock/periods.hpp"
 #include "graph/late_start.hpp"
 #include "link/loans.hpp"
 #include "link/scheduler.hpp"
@@ -126,11 +127,13 @@ void give_rings_to_nodes(const Graph& graph, const CutShape& shape, Wiring& wiri
   for (auto& [node, assignment] : wiring.nodes) {
     const NodeSpec& spec = graph.nodes[node];
     for (const LinkId id : spec.inputs) {
-      assignment.inputs.push_back({wiring.links[id].ring, true, graph.links[id].delay});
+      const LinkSpec& link = graph.links[id];
+      assignment.inputs.push_back({wiring.links[id].ring, true, link.delay, 0, wiring.rest.frames_in(link)});
     }
     for (const LinkId id : spec.links) {
       const LinkSpec& link = graph.links[id];
-      assignment.ports.push_back({wiring.links[id].ring, true, link.delay, shape.frames_held(link)});
+      assignment.ports.push_back(
+          {wiring.links[id].ring, true, link.delay, shape.frames_held(link), wiring.rest.frames_in(link)});
     }
     for (const std::uint32_t output : spec.outputs) {
       assignment.ports.push_back({wiring.logs[graph.log_of_output(output)].ring});
@@ -143,9 +146,11 @@ void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
     const LinkSpec& link = graph.links[id];
     const CellId peer = plan.cell_with(wiring.nodes.contains(link.from) ? link.to : link.from);
     if (peer == wiring.relay.cell()) continue;
-    const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
+    const bool is_outbound = wiring.nodes.contains(link.from);
+    const std::uint32_t lead = is_outbound ? link.delay : link.bound - link.delay;
+    const std::uint32_t spare = is_outbound ? wiring.rest.frames_in(link) : link.bound - wiring.rest.frames_in(link);
     wiring.relay.crossings.push_back(
-        {id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead, placed.read});
+        {id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead, placed.read, spare});
     wiring.relay.cells.insert(peer);
   }
 }
@@ -163,7 +168,8 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self,
                std::uint64_t history_budget_bytes)
-    : relay{.run = plan.run,
+    : rest(graph, shape, plan.clock()),
+      relay{.run = plan.run,
             .era = plan.fenced_at,
             .generation = plan.generation,
             .self = self,
@@ -178,6 +184,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
     nodes[node].nodes_per_core = crowding.nodes_per_core;
     nodes[node].blank = nodes[node].cut == plan.blank_cut();
     nodes[node].stage_starts = starts[node];
+    nodes[node].lead = rest.lead(node);
     if (node < plan.furthest.size() && plan.has_kept_cells()) nodes[node].replays_to = plan.furthest[node];
   }
   add_rings(graph, shape, plan, *this);
@@ -205,6 +212,7 @@ void Wiring::find_peers(const Graph& graph, const Plan& plan) {
   if (plan.clock().pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
   for (const CellId peer : relay.cells) relay.peers[peer.machine] = plan.machines[peer.machine];
   relay.rounds_per_s = plan.expected_rate(graph);
+  relay.period_factor = period_factor(plan.clock());
   relay.watchers = choose_watchers(self, plan.machines[self].rack, relay.peers);
   relay.watch_period = std::max(kKeepAlivePeriod, plan.patience_with(self) / 8);
 }

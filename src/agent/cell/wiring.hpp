@@ -1,6 +1,7 @@
 // Lays out the region of one cell: a ring for every link, feed and output that touches its nodes.
 #pragma once
 
+#include "clock/rest.hpp"
 #include "cluster/plan.hpp"
 #include "graph/cut.hpp"
 #include "node/assignment.hpp"
@@ -22,6 +23,7 @@ struct Wiring {
   // Writes the header and the counters of a new region.
   void prepare(Region& region) const;
 
+  Rest rest;
   std::size_t region_bytes = 0;
   Round ceiling = kForever;
   SchedulerPlace scheduler;

@@ -108,6 +108,12 @@ void Collector::follow_volunteers() {
   if (std::exchange(options_.sender.host, host) != host && writer_) go_on_from(acked_);
 }
 
+void Collector::follow(const ClockSettings& clock) {
+  if (std::exchange(clock_, clock) == clock) return;
+  ticker_.set_period(period_factor(clock) * kTickPeriod);
+  if (writer_) writer_->follow(clock);
+}
+
 void Collector::note_set_aside(const std::set<MachineId>& machines) {
   for (auto& [id, supplier] : suppliers_)
     supplier.note_set_aside(!supplier.is_volunteer() && machines.contains(static_cast<MachineId>(id)));
@@ -173,7 +179,8 @@ void Collector::open() {
     if (options_.sender.token == 0 || next_ == 0) other_wrote_at_ = access_.loop.now();
     if (options_.flag_silent > 0s && next_ > 0) look_for_old_flags();
   }
-  writer_.emplace(access_, feed_, next_, kWindowBytes, options_.sender);
+  writer_.emplace(access_, feed_, next_, period_factor(clock_) * kWindowBytes, options_.sender);
+  writer_->follow(clock_);
   writer_->on_acked = [this](const Acked& acked) { note_acked(acked); };
   writer_->on_refused = [this](const Refused& refused) {
     access_.loop.post(life_.guard([this, refused] { note_refused(refused); }));

@@ -36,6 +36,7 @@ class Collector {
   bool has_volunteers() const { return suppliers_.rbegin()->first >= kFirstVolunteer; }
   Reception reception_of_volunteers() const;  // The best, of the live ones.
   void note_set_aside(const std::set<MachineId>& machines);
+  void follow(const ClockSettings& clock);
   void end_at(Round end) { end_ = end; }
   void note_sampled(Round round) { sampled_ = round; }  // By a clock. A gap up to there is believed, however long.
   void note_array(Round round, bool is_last) { silence_.note_array(round, is_last, access_.loop.now()); }
@@ -81,6 +82,7 @@ class Collector {
   FeedStreams& own_;
   CollectorOptions options_;
   FeedList list_;
+  ClockSettings clock_;
   std::map<SupplierId, Supplier> suppliers_;  // This machine is always among them.
   Silence silence_;
   Round end_ = kForever;

@@ -162,6 +162,7 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
   feed.collector->dismiss_sources_but(logs_.admitted_source(id));
   if (!has_receiver && !feed.collector->has_volunteers()) return feed.collector.reset();
   feed.collector->follow(list_of(id));
+  feed.collector->follow(plan_.options.clock);
   feed.collector->note_set_aside(set_aside_);
   feed.collector->end_at(plan_.options.rounds);
   // Stamps follow UTC, or in a rehearsal the time since the submission.

@@ -33,6 +33,7 @@ bool SourcePump::is_catching_up() const { return reader_.busy() || access_.loop.
 void SourcePump::open() {
   first_sent_ = next_;
   writer_.emplace(access_, feed_, next_, kWindowBytes, Sender{token_});
+  writer_->follow(plan_.options.clock);
   writer_->on_refused = [this](const Refused& refused) {
     is_refused_ = true;
     access_.loop.post(life_.guard([this, refused] { go_back(refused); }));

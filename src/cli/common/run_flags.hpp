@@ -5,6 +5,7 @@
 
 #include "cli/command.hpp"
 #include "cli/command_line.hpp"
+#include "clock/rest.hpp"
 #include "cluster/plan.hpp"
 #include "graph/expiry.hpp"
 
@@ -26,12 +27,19 @@ struct RunFlags {
   RunOptions options;
   std::string name;
   std::string rate;
+  std::optional<double> latency_s;
 
   void add_to(CLI::App& app) {
     app.add_option("--name", name, "The run's name; one that exists is resumed (default: the graph's)")
         ->type_name("RUN");
     app.add_option("--rounds", options.rounds, "End once every output has saved this many rounds")->check(is_round());
     app.add_option("--rate", rate, "Rounds per second, or max (default: the graph's)")->type_name("R|max");
+    // Takes the correlator from 3 s to what is asked. Off, since the reader then sees every stumble that is longer, and
+    // the rate has yet to be shown to hold on many machines. Give it when somebody acts on the output as it comes. See
+    // journal/clocks/resting-low.md.
+    app.add_option("--latency", latency_s,
+                   "From a feed to the reader; it changes no byte (default: as the links' delays give)")
+        ->type_name("SECONDS");
     // `greedy` used 6 to 10% less CPU on a chain, and is 3 to 10% faster where clocks steer. It is not the default,
     // since it leaves links no slack; choose it when only the rate counts. `barrier` gains nothing, is about 50 times
     // slower, and is for comparisons. See journal/clocks/when-clocks-coast.md.
@@ -75,6 +83,9 @@ struct RunFlags {
       throw BadInput("--rate must be a positive number of rounds per second, or max");
     }
     if (amend) amend(resolved);
+    std::uint32_t& latency_ms = resolved.clock.latency_ms;
+    const bool is_inherited = !latency_s && latency_ms > 0 && per_s > 0;
+    latency_ms = choose_latency_ms(graph, per_s, is_inherited ? latency_ms / 1000.0 : latency_s);
     if (!resolved.synthetic) check_standbys(graph, resolved.sources);
     check_expiry(graph, resolved.rounds, resolved.retain != RunOptions{}.retain);
     if (const auto expiry = expiry_of(graph, resolved.rounds)) fmt::print(stderr, "{}\n", expiry->warning);

@@ -53,7 +53,8 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::stri
                options.like);
   }
   const auto amend = [&](RunOptions& run) {
-    if (options.run.rate.empty()) run.clock.rate = old.clock.rate;
+    if (options.run.rate.empty())
+      std::tie(run.clock.rate, run.clock.latency_ms) = std::tie(old.clock.rate, old.clock.latency_ms);
     if (run.retain == kForever) run.retain = old.retain;
     if (run.stride == 0) run.stride = old.stride;
     if (!run.bridge_s) run.bridge_s = old.bridge_s;

@@ -1,8 +1,10 @@
 #include "coordinator/feeds/feed_lags.hpp"
 
+#include "log/writer.hpp"
+
 namespace tidelock {
 namespace {
-constexpr Duration kLogJitter = 50ms;
+constexpr Duration kLogJitter = 34ms;          // Beyond a batch.
 constexpr Duration kLongestAllowance = 500ms;  // As in FeedLag.
 constexpr double kLongestS = 1e9;              // So that a schedule of a round a century overflows nothing.
 
@@ -34,7 +36,8 @@ void FeedLags::update(const Plan& plan, const Graph& graph, const CutShape& shap
       parts_[part] = {};
       continue;
     }
-    const Duration allowance = kLogJitter + 2 * plan.report_period() + time_for(deepest[part], rate);
+    const Duration batch = period_factor(plan.options.clock) * kShortestFeedPeriod;
+    const Duration allowance = batch + kLogJitter + 2 * plan.report_period() + time_for(deepest[part], rate);
     parts_[part].note(schedule_age - time_for(committed[part], rate), allowance, now);
     have_been_watched &= now - began_at_ > std::min(allowance, kLongestAllowance);
   }

@@ -101,7 +101,7 @@ std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, con
 // No node runs a round that is not due. That says something of a tail only if it has had no other schedule, and some
 // agent has run ever since it was opened, and so has carried the schedule on without a wall clock.
 Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, const Abandoned& tail,
-                            std::optional<Duration> age, Round still_to_come) {
+                            std::optional<Duration> age, Round lead, Round still_to_come) {
   constexpr double kSlackS = 1;
   constexpr double kDrift = 1.001;  // Of one machine's clock against another's.
   const auto is_witness = [&](const auto& machine) {
@@ -113,7 +113,7 @@ Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, cons
   const double rate = plan.options.clock.rate;
   const double due =
       std::max(0.0, to_seconds(*age)) * kDrift * rate + std::max(kSlackS * rate, static_cast<double>(still_to_come));
-  return static_cast<Round>(std::min(due + 1, static_cast<double>(kForever)));
+  return static_cast<Round>(std::min(due + static_cast<double>(lead) + 1, static_cast<double>(kForever)));
 }
 
 // Behind a barrier no node gets more than one round beyond the slowest. The tail must have had no other pacing.
@@ -317,8 +317,8 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
   }
 }
 
-void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
-                     std::optional<Duration> schedule_age, const Plan* host) {
+void follow_catch_up(Plan& plan, const Graph& graph, const Rest& rest, const RunReports& reports,
+                     const Progress& progress, std::optional<Duration> schedule_age, const Plan* host) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
   const Sequence saving_since = still_saving_since(plan, reports.cluster());
   cut_off_from_input(plan, graph, saving_since);
@@ -340,7 +340,9 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
         tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
       const Round more =
           may_still_save(plan, reports.cluster(), tail) ? rounds_out_of_sight(plan, graph, log, tail) : 0;
-      tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age, more));
+      const Round lead = rest.lead(graph.log(log).node);
+      tail.ceiling =
+          std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age, lead, more));
       if (!is_fed(graph, log)) {
         const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
         note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);

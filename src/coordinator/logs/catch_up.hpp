@@ -11,6 +11,7 @@
 // further, it stays closed until those disks bring the rounds back, or the operator gives them up.
 #pragma once
 
+#include "clock/rest.hpp"
 #include "coordinator/facts/progress.hpp"
 
 namespace tidelock {
@@ -20,8 +21,8 @@ bool is_fed(const Graph& graph, LogId log);
 
 // Lowers the ceilings of abandoned tails, and forgets those that have been passed. They must be in etcd's plan already:
 // only then is a current report sure to have been made after they were abandoned.
-void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
-                     std::optional<Duration> schedule_age, const Plan* host);
+void follow_catch_up(Plan& plan, const Graph& graph, const Rest& rest, const RunReports& reports,
+                     const Progress& progress, std::optional<Duration> schedule_age, const Plan* host);
 
 // The host's feeds that a guest's abandoned tail may still be reading. Only a new epoch of those gives it a ceiling.
 std::vector<LogId> feeds_read_out_of_sight(const Plan& guest, const Graph& graph, const Plan& host,

@@ -86,7 +86,8 @@ MendingTurns::Outputs held_up_outputs(const Plan& plan, const RunReports& report
     const NodeId node = graph.log(log).node;
     if (!going_back.contains(shape.part[node])) continue;
     const Rounds reach = reach_of(plan, graph, facts.cuts, gaps, node, *facts.cuts.usable(shape.part[node]));
-    outputs[log] = {facts.progress.committed(log), std::min(reach.end, static_cast<Round>(due))};
+    outputs[log] = {facts.progress.committed(log),
+                    std::min({reach.end, static_cast<Round>(due) + facts.rest.lead(node), plan.options.rounds})};
   }
   return outputs;
 }

@@ -8,6 +8,7 @@
 // journal/recovery/computing-output-again.md has the reasons.
 #pragma once
 
+#include "clock/rest.hpp"
 #include "coordinator/checkpoints/cut_keeper.hpp"
 #include "coordinator/nodes/mending_turns.hpp"
 
@@ -21,6 +22,7 @@ class Recomputation {
     const Graph& graph;
     const Progress& progress;
     const CutKeeper& cuts;
+    const Rest& rest;
     std::optional<Duration> schedule_age;
   };
 

@@ -88,14 +88,14 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     schedule_.keep_up_with_live_input(next, steering_->graph(), steering_->progress());
   keepers_.update(plan, reports);
   read_backs_ = copies_to_read_back(plan, reports);
-  schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
+  schedule_.update(plan, calling_roll, steering_ ? steering_->rest().due_by(steering_->progress().furthest) : 0);
   if (ties.host_schedule != nullptr) schedule_.follow(*ties.host_schedule);
   if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
     feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
   }
   if (steering_ && plan.state == RunState::running && !plan.options.rerun)
-    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
-                     schedule_age(), feed_lag());
+    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->rest(),
+                     steering_->progress(), schedule_age(), feed_lag());
   if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
   if (has_counts() &&
       loop_.now() - peaks_note_.saved_at() >= kProgressPeriod + link_report_period(steering_->graph())) {

@@ -36,8 +36,8 @@ Duration UsualDelay::excess(Duration delay, Duration elapsed) {
   return std::max(std::min(last.trough, current.trough) - usual->trough, delay - usual->peak);
 }
 
-void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
-                      Duration schedule_age, Duration feed_lag) {
+void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Rest& rest,
+                      const Progress& progress, Duration schedule_age, Duration feed_lag) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const double scheduled_rate = plan.options.clock.rate;
   const double rate = scheduled_rate > 0 ? scheduled_rate : graph.rate;
@@ -51,8 +51,10 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
   const double aim = due - to_seconds(feed_lag) * rate;  // The clocks leave the rest waiting.
   double backlog = 0;
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
-    const Round lead = plan.options.clock.pacing == Pacing::barrier ? 0 : shape.offset[graph.log(log).node];
-    const double possible = std::min(aim, fed + static_cast<double>(lead));
+    const NodeId node = graph.log(log).node;
+    const Round most_lead = plan.options.clock.pacing == Pacing::barrier ? 0 : shape.offset[node];
+    const double possible = std::min({aim + static_cast<double>(rest.lead(node)), fed + static_cast<double>(most_lead),
+                                      static_cast<double>(plan.options.rounds)});
     backlog = std::max(backlog, possible - static_cast<double>(progress.committed(log)));
   }
   backlog_.least = std::min(backlog_.least, kLongestBacklog);

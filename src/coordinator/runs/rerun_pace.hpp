@@ -3,6 +3,7 @@
 // rise above what it is without any queue, and then gives way.
 #pragma once
 
+#include "clock/rest.hpp"
 #include "coordinator/facts/progress.hpp"
 
 namespace tidelock {
@@ -30,8 +31,8 @@ struct UsualDelay {
 // How much later a live run's output is than it need be.
 class Lateness {
  public:
-  void update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
-              Duration schedule_age, Duration feed_lag);
+  void update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Rest& rest,
+              const Progress& progress, Duration schedule_age, Duration feed_lag);
   Duration excess() const { return excess_; }
 
  private:

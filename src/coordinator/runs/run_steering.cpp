@@ -80,6 +80,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
       plan.fail(std::move(reason));
     }
   }
+  if (std::exchange(rest_is_for_, plan.options.clock) != plan.options.clock)
+    rest_ = Rest(*graph_, cuts_.shape(), rest_is_for_);
   lack_of_room_ = ties.lack_of_room;
   if (plan.unproven) confirm_guesses(plan, reports);
   if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
@@ -113,7 +115,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.options.guest && ties.host != nullptr)
     past_forced_ends_ = outputs_past_forced_ends(plan, *graph_, *ties.host);
   // An end that was guessed is no ceiling on what was read before.
-  follow_catch_up(plan, *graph_, reports, progress_, schedule_age, past_forced_ends_.empty() ? ties.host : nullptr);
+  follow_catch_up(plan, *graph_, rest_, reports, progress_, schedule_age,
+                  past_forced_ends_.empty() ? ties.host : nullptr);
   shortages_.update(plan, reports, loop_.now());
   if (plan.computes() && !shortages_.hopeless().empty()) {
     if (plan.failed()) recomputation_.note_failed_replay();
@@ -137,7 +140,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
   if (plan.generation != generation) note_compared(plan, progress_);
   if (!plan.unproven || may_be_mended(plan, *graph_, reports))
-    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, schedule_age});
+    recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, rest_, schedule_age});
   if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   const bool trims = plan.state == RunState::failed_but_logging ? ties.is_out_of_room : !plan.ended();

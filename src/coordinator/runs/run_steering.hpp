@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include "clock/rest.hpp"
 
 #include "coordinator/checkpoints/cut_keeper.hpp"
 #include "coordinator/checkpoints/stretch_keeper.hpp"
@@ -65,6 +66,7 @@ class RunSteering {
   void learn(const Progress& shown) { progress_.learn(shown); }
   void learn(const LinkCounts& shown) { links_.raise_to(shown); }
 
+  const Rest& rest() const { return rest_; }
   const Graph& graph() const { return *graph_; }
   const Progress& progress() const { return progress_; }
   const LinkCounts& links() const { return links_; }
@@ -132,6 +134,8 @@ class RunSteering {
   Restarts restarts_;
   Trimmer trimmer_;
   Laggards laggards_;
+  ClockSettings rest_is_for_;
+  Rest rest_{*graph_, cuts_.shape(), rest_is_for_};
   Suspects suspects_;
   std::vector<Accusation> accusations_;
   std::map<LogId, FlagCount> flagged_in_plan_;

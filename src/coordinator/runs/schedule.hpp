@@ -19,7 +19,7 @@ class Schedule {
   Schedule(Loop& loop, const Plan& inherited) : loop_(loop), date_ns_(inherited.origin_unix_ns) {}
 
   void hear(const Report& report, const ScheduleReport& told);
-  // `furthest` is the latest round that any node is known to have reached.
+  // `furthest` is the latest round that is known to have come due, since some node has run it.
   void update(const Plan& plan, bool calling_roll, Round furthest);
   // A schedule begins when its run is submitted or resumed, but the sky does not wait. So once a feed has input that
   // was sampled just now, by the graph's `start`, rounds become due when they are sampled.

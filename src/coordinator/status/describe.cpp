@@ -319,6 +319,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
                   Status& status) {
   const double due = std::max(0.0, to_seconds(run.schedule_age()) * plan.options.clock.rate);
   status.scheduled = static_cast<Round>(std::min(due, static_cast<double>(plan.options.rounds)));
+  if (run.steering() != nullptr) status.output_lead = run.steering()->rest().lead_of_outputs(run.steering()->graph());
   status.feed_lag_s = to_seconds(run.feed_lag());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);

@@ -71,7 +71,6 @@ StreamState StreamReader::look(bool is_open, const ByteSet& needed) {
   const ByteSet shelved = shelf_->bytes();
   state.held.add(seen_.within(needed));
   state.held.add(shelved);
-  state.is_from_disk = !shelved.within(needed).empty();
   state.hold = ring_ ? ring_->hold() : 0s;
   state.dropped_bytes = ring_ ? ring_->dropped_bytes() : 0;
   for (const std::string& trouble : {trouble_, ring_failure_, shelf_failure_, shelf_->damage()}) {

@@ -104,7 +104,6 @@ TEST_F(Stream, SamplesAreReadFromMemoryWithTheirGaps) {
   hear({100, 9000}), hear({9000, 9500}), hear({12'000, 13'000});
   EXPECT_EQ(agent->look(id).held, set_of({{100, 9500}, {12'000, 13'000}}));
   EXPECT_EQ(read({5000, 12'001}), set_of({{5000, 9500}, {12'000, 12'001}}));
-  EXPECT_FALSE(agent->look(id).is_from_disk);
 }
 
 TEST_F(Stream, SamplesThatAreLoggedInTimeNeverReachTheDiskAndLeaveTheirRoom) {
@@ -128,7 +127,6 @@ TEST_F(Stream, SamplesThatHaveWaitedOutlastAPowerCut) {
   EXPECT_EQ(agent->bookmarks(id), (std::vector<Bookmark>{{kRun, 1, {0, kForever}}}));
   EXPECT_EQ(JobFile::parse(content_of(agent->places().memory(id) / JobFile::kName)).job, job);
   EXPECT_EQ(agent->look(id).reception, Reception::absent);
-  EXPECT_TRUE(agent->look(id).is_from_disk);
   EXPECT_EQ(read(), set_of({{0, 50'000}, {60'000, 70'000}}));
 }
 

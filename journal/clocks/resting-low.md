@@ -1,0 +1,73 @@
+# Links rest low, and every period follows from the latency
+
+**The problem.** A sample took over 3 s to reach the reader, since every link rested at its delay. The delays are deep so that one machine's stumble holds up no other, but that needs only a deep bound.
+And a run that waited 3 s still paid for batches of 16 ms.
+
+## Leads
+
+A link holds `delay + its writer's round - its reader's`. So to rest low, a reader's rounds must come due earlier than its writer's. That lead is a shortest path, as a cut's offset is, over what each link gives up (`clock/rest`).
+The path also runs against the links, so that a shallow link beside the deep ones is neither drained nor filled.
+
+| how the links share the latency | |
+|---|---|
+| each rests at one level, found by bisection | Sixteen shortest paths over 300,000 links, on every agent at every rewind. Not built. |
+| **each keeps the same share of its delay, and at least 16 ms** | One. A long chain can miss a low figure, by those 16 ms. |
+| shallow links | Their latency is as low, but stumbles add up: 5.18 s against 0.68 in a prototype. They also change the bytes. |
+
+"No node runs a round that is not due" was relied on in four places, which now add the lead: a new coordinator's schedule, the ceiling on an abandoned output, the turns of mending, and the pace of re-runs.
+Without the first, each new coordinator would have moved the schedule on by the lead.
+
+A trunk gathers for at most a quarter of what the link rests with, but keeps the window of its whole delay. The patience with a silent machine still follows from the delays: a shorter one would buy a shorter gap with more rewinds.
+
+## What it gives
+
+Four antennas on ten agents of one host, which had over four runnable processes for each core. One run each, in seconds. The digests of 400,000 rounds were equal.
+
+| | by default: latest round, longest gap | `--latency 0.5` |
+|---|---|---|
+| all well (the medians were 3.21 and 0.56) | 3.36, 0.07 | 0.93, 0.14 |
+| an engine is frozen for 1 s | 3.37, 0.08 | 1.45, 0.88 |
+| one engine or another is always frozen, for 0.4 s | 3.66, 0.20 | 0.82, 0.32 |
+| an engine is killed | 3.32, 0.05 | 0.68, 0.13 |
+| its machine is lost | 3.46, 0.06 | 0.98, 0.42 |
+
+It is not the default, since the rate has yet to be shown to hold with it on many machines.
+
+## Periods
+
+One factor from 1 to 4 follows from the time in the links (`clock/periods`). A run that names no latency is given its graph's own when it is submitted, so a deep correlator has 4, and a shallow graph keeps 1.
+So does a run with no schedule, and one that an earlier release submitted.
+
+Cores for an antenna, for eight on ten agents of an idle host with AVX2 and no VAES. The receivers are not counted. Three runs each, in turn; during the first the host was short of cores.
+
+| | runs | gain by itself, in the last two |
+|---|---|---|
+| factor 1 | 1.27, 1.05, 1.13 | |
+| only batches of 64 ms | 1.18, 0.90, 0.94 | 0.15, 0.20 |
+| only trunks' messages of 512 KB | 1.25, 1.00, 1.09 | 0.05, 0.05 |
+| those, and ticks of 16 ms for nodes and collectors | 1.24, 0.91, 0.88 | none that can be told from noise; the engines take 0.01 less |
+| and three ticks to a link's slack, not eight | 1.10, 0.84, 0.93 | the same. Not kept. |
+| or, with reports every 100 ms and cuts every 0.8 s | 0.75, 0.82, 0.79 | 0.09. Not kept. |
+
+Reports belong to the cluster and not to a run, and every failure is noticed by them. Cuts were not timed apart, and rarer ones need longer histories. Both are left as they were.
+
+What is left is mostly paid by the byte. Of the agents' time, 23% is AES-GCM, 11% their own copies, 10% the kernel's and 3% checksums. The aim of 0.5 cores is missed.
+One of those copies is from the receiver's ring. To append from there would need the ring's blocks pinned until they are acknowledged, and has not been tried.
+
+## The flagger
+
+A cell's three sums are packed into one word, so one vector is added up and not three. Microseconds for a round of 128 channels, with short windows, on a busy host:
+
+| | three runs |
+|---|---|
+| before | 7.2, 6.8, 7.7 |
+| a plain loop under each instruction set, which GCC 12 did not vectorise | 5.6 to 7.0 |
+| vectors: AVX-512 | 2.8, 3.6, 2.6 |
+| AVX2 | 3.7, 3.7, 5.1 |
+| neither | 7.3, 8.4, 9.2 |
+
+That is 0.07 to 0.09 cores for an antenna whose flagger is on. What remains is the verdict on each channel, which would need the window stored by field.
+
+## A wrong guess
+
+That a low latency made the coordinator set machines aside for stumbles of 0.7 s. The test asked for status during each, which waited for the paused machine, and so drew the pause out to 0.87 s.
