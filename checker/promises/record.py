@@ -18,6 +18,7 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "flood": ([3, 5, 6], 1, "storm storm flurry flurry lose_disks lose_in_a_storm lose_in_a_storm damage blackout lasting drain stop_and_resume", "lasting"),
     "operators": ([3, 5, 6], 1, "storm storm flurry lose_disks lose_in_a_storm damage scatter attrition drain drain drain_two stop_and_resume stop_and_resume erase_output rebalance calm_audit blackout lose_etcd", "rebalance"),
     "sources": ([3, 5, 6], 1, "storm storm flurry standby standby lasting lose_disks lose_in_a_storm blackout stop_and_resume drain rebalance lose_etcd", "standby"),
+    "paused": ([3, 5, 6], 1, "paused paused paused storm standby", "paused paused"),
     "etcd-loss": ([5, 6], 1, "lose_etcd lose_etcd lose_etcd shifts shifts storm flurry lose_disks damage stop_and_resume drain attrition crowd", "foreign_disk shifts"),
     "folder": ([3, 5], 0, "kill_in_folder restart_folder restart_folder erase_output", "restart_folder"),
     "addresses": ([7], 1, "same_address small_packets storm lose_disks", "same_address small_packets"),
@@ -40,7 +41,7 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "strangers": ([3, 5], 1, "another_station", "another_station"),
 }
 APART = ("recording", "failed", "confined", "torrent")  # Their episodes bring runs of their own, so the main one is small.
-LIKE = {"deaf": "sources", "strangers": "sources", "copied": "folder", "cells": "deep"}  # These have another profile's cluster and load.
+LIKE = {"paused": "sources", "deaf": "sources", "strangers": "sources", "copied": "folder", "cells": "deep"}  # These have another profile's cluster and load.
 
 
 def add_sources(world, run):
