@@ -1,6 +1,7 @@
 #include "agent/meter.hpp"
 
-#include <ranges>
+#include <algorithm>
+#include <utility>
 
 namespace tidelock {
 namespace {
@@ -22,19 +23,21 @@ constexpr double kFullCores = 0.9;
 
 }  // namespace
 
+std::span<const DeliveryMeter::Reading> DeliveryMeter::latest(std::size_t readings) const {
+  return std::span(readings_).first(std::min(readings, readings_.size()));
+}
+
 double DeliveryMeter::rate_over(std::size_t readings) const {
   Reading sum;
-  for (const Reading& each : readings_ | std::views::take(readings))
-    sum = {sum.elapsed + each.elapsed, sum.amount + each.amount};
+  for (const Reading& each : latest(readings)) sum = {sum.elapsed + each.elapsed, sum.amount + each.amount};
   return sum.amount / to_seconds(std::max(sum.elapsed, kTrafficPeriod));
 }
 
 void DeliveryMeter::add(Duration elapsed, double amount, bool has_backlog) {
-  readings_.push_front({elapsed, amount, has_backlog});
+  readings_.insert(readings_.begin(), {elapsed, amount, has_backlog});
   if (readings_.size() > kPeakReadings) readings_.pop_back();
   delivery_.used = readings_.front().recent_rate = rate_over(kRecentReadings);
-  const auto backlogged =
-      std::ranges::count(readings_ | std::views::take(kSustainedReadings), true, &Reading::has_backlog);
+  const auto backlogged = std::ranges::count(latest(kSustainedReadings), true, &Reading::has_backlog);
   is_full_ = has_backlog && std::cmp_greater_equal(backlogged, kBackloggedReadings);
   if (is_full_) delivery_.limit = full_rate_ = std::ranges::max(readings_, {}, &Reading::recent_rate).recent_rate;
 
@@ -63,7 +66,7 @@ bool is_own_backlog(std::span<const Traffic> connections, Passage Traffic::*dire
   }
   const auto count_distinct = [](std::vector<std::uint64_t>& all) {
     std::ranges::sort(all);
-    return all.size() - std::ranges::unique(all).size();
+    return static_cast<std::size_t>(std::unique(all.begin(), all.end()) - all.begin());
   };
   return held_bytes > (direction == &Traffic::in ? kHeldShareIn : kHeldShareOut) * all_bytes &&
          count_distinct(held_peers) >= std::clamp<std::size_t>(count_distinct(peers) / 3, 2, kMostPeersNeeded);

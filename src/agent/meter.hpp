@@ -33,9 +33,10 @@ class DeliveryMeter {
     double recent_rate = 0;  // Over the half second that it ends.
   };
 
+  std::span<const Reading> latest(std::size_t readings) const;
   double rate_over(std::size_t readings) const;
 
-  std::deque<Reading> readings_;  // The latest first.
+  std::vector<Reading> readings_;  // The latest first.
   bool is_full_ = false;
   double full_rate_ = 0;  // When it was last full.
   Duration little_used_for_{};
