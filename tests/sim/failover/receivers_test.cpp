@@ -233,8 +233,8 @@ TEST_F(Receiving, LogsThatFillTheDisksLeaveTheBridgeItsRoom) {
   }
   ASSERT_TRUE(world.run_until([&] { return held_on(twin()).count() > 2 * kBytesPerS; }, world.now() + 300s));
   for (const MachineId id : listeners()) {
-    const std::uint64_t room = machine(id).computer().drive().free_bytes() - machine(id).streams().room_to_leave();
-    EXPECT_GE(static_cast<std::int64_t>(room + held_on(machine(id)).count()), kBridgeS * kBytesPerS);
+    const std::uint64_t room = machine(id).computer().drive().free_bytes() + held_on(machine(id)).count();
+    EXPECT_GE(room, kBridgeS * kBytesPerS + machine(id).streams().room_to_leave());
   }
 }
 
