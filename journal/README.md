@@ -131,6 +131,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Where samples wait](observatory/where-samples-wait.md)
 - [A receiver that a user starts volunteers to the head](observatory/volunteers.md)
 - [A pause for an upgrade](observatory/a-pause-for-an-upgrade.md)
+- [Going over to the next run](observatory/going-over-to-the-next-run.md)
 - [Exporting while it records](observatory/exporting-while-it-records.md)
 - [The defaults of a night](observatory/defaults-of-a-night.md)
 

@@ -32,3 +32,6 @@ Deleting the key first would make it suspend the cluster instead. So a paused re
 ## What it gave
 
 `tests/system/cli/upgrade_loses_no_sample.py` makes the next release by changing one byte of the program, so it needs no second build. `tests/sim/failover/pause_test.cpp` strikes with seven faults at nine moments.
+
+`bench/pause.py`, five agents on three cores of a host at a load of 100, three times: the pause 0.24 to 0.31 s, the restart 0.08 to 0.17 s, the undo 0.25 to 0.27 s, and new output after 1.37 to 1.77 s more. The usual cold start is most of it.
+A hundred agents on those cores did not settle even before the pause, so there is no figure for 600.

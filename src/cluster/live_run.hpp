@@ -12,7 +12,9 @@ namespace tidelock {
 // Whether it was first submitted before a recording of it could have been finished. `start_s` is since 1970.
 inline bool is_live_run(const Plan& plan, std::int64_t start_s) {
   const std::chrono::microseconds submitted(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
-  return to_seconds(submitted - 1min) < static_cast<double>(start_s);
+  const double rate = plan.options.clock.rate;
+  const double late_s = rate > 0 ? static_cast<double>(plan.options.from) / rate : 0;
+  return to_seconds(submitted - 1min) < static_cast<double>(start_s) + late_s;
 }
 
 inline constexpr Duration kStaleStart = 1h;
@@ -22,7 +24,7 @@ inline constexpr Duration kStaleStart = 1h;
 inline std::string why_start_is_stale(const Graph& graph, const RunOptions& options, Duration unix_time) {
   const std::optional<std::int64_t> start_s = start_time_of(graph);
   const auto is_receiver = [](const auto& entry) { return entry.second.kind == SourceKind::receiver; };
-  if (!start_s || !options.is_original() || options.synthetic || options.guest) return {};
+  if (!start_s || !options.is_original() || options.synthetic || options.guest || options.from > 0) return {};
   const double age_s = to_seconds(unix_time) - static_cast<double>(*start_s);
   if (age_s <= to_seconds(kStaleStart) || age_s > 7 * 86400 || std::ranges::none_of(options.sources, is_receiver))
     return {};

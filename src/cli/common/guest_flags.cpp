@@ -28,8 +28,7 @@ Rounds rounds_given(const SpanOptions& span, const Plan& host, const Graph& host
 
 // A round is one of the outputs. A time is when the input was sampled, and its results may come later.
 Rounds output_rounds(const SpanOptions& span, const Graph& graph, Rounds given) {
-  Rounds results = given;
-  for (const Instrument* instrument : Instrument::all()) results = instrument->output_rounds(graph, results);
+  const Rounds results = results_of(graph, given);
   return {is_time(span.from) ? results.first : given.first, is_time(span.to) ? results.end : given.end};
 }
 
@@ -103,6 +102,11 @@ void name_unfed_inputs(const Graph& graph, const RunOptions& options) {
 }
 
 }  // namespace
+
+Rounds results_of(const Graph& graph, Rounds sampled) {
+  for (const Instrument* instrument : Instrument::all()) sampled = instrument->output_rounds(graph, sampled);
+  return sampled;
+}
 
 void GuestFlags::add_to(CLI::App& app) {
   auto* feeds_of = app.add_option("--feeds-of", host, "Follow that run's feeds of the same names, and its schedule")

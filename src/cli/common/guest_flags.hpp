@@ -28,6 +28,9 @@ struct Instrument {
   FirstResult first_result;
 };
 
+// The rounds that a run of that graph must save, to have the results of that input.
+Rounds results_of(const Graph& graph, Rounds sampled);
+
 // Must stay where it is from add_to() until the options are parsed.
 struct GuestFlags {
   std::string host;

@@ -37,7 +37,12 @@ class Predecessor {
 
   const Graph& graph() const { return graph_; }
   const Status& status() const { return status_; }
-  RunId feeds_run() const { return status_.options.guest ? status_.options.guest->host : status_.run; }
+  // Whether a round means the same time to that guest, so that the orders do.
+  bool counts_rounds_as(const Guest& next) const {
+    const std::optional<Guest>& own = status_.options.guest;
+    if ((own ? own->host : status_.run) == next.host) return true;
+    return next.start && start_time_of(graph_) == next.start && graph_.rate == next.rate;
+  }
 
   std::vector<std::int64_t> orders(const Handover& handover) {
     if (!handover.is_needed(graph_)) return {};
@@ -115,8 +120,9 @@ std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::st
   if (after.empty() && std::ranges::any_of(Handover::all(), takes_orders)) refuse_to_forget(cluster, options);
   if (after.empty() || after == "none") return {};
   Predecessor predecessor(cluster, after);
-  if (predecessor.feeds_run() != options.guest->host)
-    throw BadInput(fmt::format("run {} does not follow the feeds of run {}", after, options.guest->host_name));
+  if (!predecessor.counts_rounds_as(*options.guest))
+    throw BadInput(fmt::format("run {} does not follow the feeds of run {}, and has another start or rate", after,
+                               options.guest->host_name));
   std::vector<InheritedList> lists;
   for (const Handover* handover : Handover::all()) {
     const std::vector<std::int64_t> orders = predecessor.orders(*handover);

@@ -5,6 +5,7 @@
 #include "cli/common/guest_flags.hpp"
 #include "cli/common/handover.hpp"
 #include "cli/common/run_flags.hpp"
+#include "cli/common/submission.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/slow_nodes.hpp"
 #include "linux/cluster/client_session.hpp"
@@ -93,22 +94,7 @@ int submit(const Options& options) {
   if (options.graph.empty() && options.like.empty()) throw BadInput("give a graph file, or --like RUN");
   const auto [graph, run] = options.like.empty() ? graph_from_file(options, name) : copy_of_run(options, name);
   ClientSession session(options.cluster.resolve());
-  const Time deadline = session.loop().now() + from_seconds(options.wait_s);
-  Time complain_at = session.loop().now() + 5s;
-  Status status = session.submit(graph, name, run, from_seconds(options.wait_s));
-  while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
-    if (!status.cannot_go_on.empty()) throw BadInput(status.cannot_go_on);
-    const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
-    if (session.loop().now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);
-    if (session.loop().now() > complain_at) {
-      fmt::print(stderr, "{}\n", reason);
-      complain_at = session.loop().now() + 30s;
-    }
-    status = session.ask({.links_of = kNoLinks});
-    if (status.phase != Phase::normal) throw Failure(kNeedsRecovery);
-  }
-  if (status.state == RunState::failed_but_logging) throw Failure(status.failure + "; " + describe_logging(status));
-  if (status.state == RunState::failed) throw Failure(status.failure);
+  const Status status = submit_and_await(session, graph, name, run, from_seconds(options.wait_s));
   warn_if_too_slow(graph, status);
   if (options.json) fmt::print("{}\n", to_json(status));
   return 0;

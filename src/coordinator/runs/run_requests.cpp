@@ -79,7 +79,9 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
       plan.state == RunState::failed_but_logging && plan.options.clock == request.options.clock;
   if (!keeps_its_start(plan)) {
     std::optional<Guest> guest = plan.options.guest;  // It keeps its beginning, whichever release chose that.
+    const Round from = plan.has_started() ? plan.options.from : request.options.from;
     plan.options = request.options;
+    plan.options.from = from;
     if (guest) plan.options.guest = std::move(guest);
   }
   if (!unchanged) {

@@ -363,6 +363,8 @@ void RunSteering::start(Plan& plan, const RunReports& reports) {
   retain_first_checkpoint(plan, cuts_.shape());
   if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
   if (plan.options.guest) share_feeds(plan, *graph_, cuts_.shape());
+  for (LogId log = 0; log < plan.logs.size() && plan.options.from > 0; ++log)
+    plan.logs[log].trimmed = plan.logs[log].tail.first = plan.options.from;
   if (!plan.options.replay) return;
 
   // As far as the logs are concerned, the rounds before a replay's checkpoint have been trimmed.

@@ -61,7 +61,8 @@ void Schedule::keep_up_with_live_input(Plan& plan, const Graph& graph, const Pro
   const bool is_its_own = plan.options.is_original() && !plan.options.guest;
   if (!*start_s_ || !is_its_own || !plan.under_way() || plan.options.clock.rate != graph.rate) return;
   const auto start_s = static_cast<double>(**start_s_);
-  if (start_s <= 0 || to_seconds(Duration(plan.origin_unix_ns)) < start_s + 2 * kLiveSeconds) return;
+  const double leeway_s = plan.options.from > 0 ? to_seconds(kSlack) : 2 * kLiveSeconds;  // It follows another.
+  if (start_s <= 0 || to_seconds(Duration(plan.origin_unix_ns)) < start_s + leeway_s) return;
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const double sampled_s = start_s + static_cast<double>(progress.committed(feed)) / graph.rate;
     if (std::abs(sampled_s - to_seconds(loop_.unix_time())) < kLiveSeconds)

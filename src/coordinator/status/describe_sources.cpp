@@ -92,6 +92,18 @@ void describe_backlog(const Plan& plan, const RunNeeds& needs, Status& status) {
   }
 }
 
+// A feed that cannot be opened need cost no sky, since a new recording has no end to prove.
+void describe_way_out(const Plan& plan, const Graph& graph, Status& status) {
+  constexpr double kLongWaitSeconds = 5;
+  const auto waits = [](const LogStatus& log) { return !log.open && log.unlogged_s > kLongWaitSeconds; };
+  if (!graph.outputs.empty() || !plan.under_way() || !start_time_of(graph) || std::ranges::none_of(status.logs, waits))
+    return;
+  status.problems.push_back(
+      fmt::format("if its feeds cannot be opened, a new run can take the samples that wait: `tidelock switch --at now "
+                  "--next {} NAME GRAPH.toml`, with a --next for each of its guests too",
+                  plan.name));
+}
+
 }  // namespace
 
 void describe_sources(const Plan& plan, const RunReports& reports, const RunSteering& run, const RunNeeds& needs,
@@ -123,6 +135,7 @@ void describe_sources(const Plan& plan, const RunReports& reports, const RunStee
   }
   std::ranges::move(troubles, std::back_inserter(status.problems));
   describe_backlog(plan, needs, status);
+  describe_way_out(plan, run.graph(), status);
   describe_guards(plan, reports, run.listeners(), status);
 }
 

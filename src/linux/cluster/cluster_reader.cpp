@@ -27,7 +27,7 @@ ClusterReader::ClusterReader(ClusterLocation cluster, std::string name, bool is_
 
 Round ClusterReader::start_in(const Plan& plan) const {
   if (const std::optional<Guest>& guest = plan.options.guest) return is_feed_ ? guest->cut() : guest->from;
-  if (plan.options.is_original() || !plan.has_started()) return 0;
+  if (plan.options.is_original() || !plan.has_started()) return plan.options.from;
   return plan.logs[plan.find_log(name_, is_feed_)].trimmed;  // A replay or an import has no retention.
 }
 

@@ -1,0 +1,202 @@
+#!/usr/bin/python3
+"""A week in miniature, with live packets. It upgrades with a machine off, takes a failed upgrade back, changes the key,
+retires an antenna and adds two, changes the correlator's mode, and exports all the while. No sample is flagged, no
+integration is missing, the orders go on by the antennas' names, and every span audits as identical.
+
+`waiting`: instead, every agent dies and two stay off, so every feed waits. The switch that status prints gets
+the samples of that wait into the next recording."""
+# Cases: waiting
+# Cores: 4
+import calendar
+import itertools
+import os
+import re
+import socket
+import struct
+import sys
+import threading
+import time
+
+from support.lab import FLAG, integrations, need, ok, sp, tl, until, vdif
+from support.lab.releases import ReleaseLab
+
+RATE, FRAME = 500, 256
+START = int(time.time())
+SOURCE = "tidelock receive --listen 239.10.0.$(echo {node} | tr -d a):7148 --station 1 --interface lo --sender 0.0.0.0"
+
+
+def digitisers():
+    year = time.gmtime(START).tm_year
+    rest = [vdif(0, RATE, bytes((7 * i + antenna) % 23 for i in range(FRAME)))[8:] for antenna in range(6)]
+    with socket.socket(type=socket.SOCK_DGRAM) as wire:
+        for index in range(900 * RATE):
+            time.sleep(max(0, START + index / RATE - time.time()))
+            second, frame = divmod(index, RATE)
+            stamp = struct.pack("<2I", START + second - calendar.timegm((year, 1, 1, 0, 0, 0)),
+                                2 * (year - 2000) << 24 | frame)
+            for antenna in range(1, 6):
+                wire.sendto(stamp + rest[antenna], (f"239.10.0.{antenna}", 7148))
+
+
+def design(name, antennas, *options):
+    """Gives the output's round at which integration 0 begins to leave."""
+    (c.root / "layout").write_text("".join(f"a{number} {3 * number} 0 0\n" for number in antennas))
+    done = tl("correlator", "--layout", c.root / "layout", "--site=-30,21", "--dut1=0", "--bandwidth", 64000,
+              "--channels", 8, "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(START)), *options)
+    (c.root / name).write_bytes(ok(done, "correlator"))
+    return int(found[1]) if (found := re.search(rb"take (\d+) \+", done.stderr)) else None
+
+
+def now():
+    return int((time.time() - START) * RATE)
+
+
+def antennas(run):
+    return [feed for feed in (c.status(run) or {}).get("inputs", []) if feed["name"] != "control"]
+
+
+def has_standbys():
+    return (feeds := antennas("sky")) and all(feed["standby"] for feed in feeds)
+
+
+def catch_up(run):
+    end = now()
+    assert until(lambda: (x := c.status(run)) and x["outputs"][0]["saved"] > end, 120), c.status(run)
+
+
+def follow(*runs):
+    for run in runs:
+        c.kill(f"follow-{run}")
+        c.start(f"follow-{run}", [c.program, "export", c.root / "archives" / run, *c.at, "--run", run, "--follow",
+                                  "--every", "10s", "--then", 'test -f "$1/manifest.json"'])
+
+
+def pause_for(steps):
+    ok(c("pause"), "pause")
+    steps()
+    for name in on:
+        c.restart(name)
+    ok(c("pause", "--undo"), "undo")
+    follow("sky", "core")
+    catch_up("core")
+
+
+def upgrade():
+    c.program = new
+
+
+def fail_to_upgrade():
+    for name in on:
+        c.restart(name, "/bin/false")
+
+
+def change_key():
+    (c.root / "new.key").write_bytes(os.urandom(32))
+    ok(c("key", "change", "--to", c.root / "new.key"), "key change")
+    c.at[-1] = str(c.root / "new.key")
+
+
+def archived(run, log, first, end):
+    """Joins the spans."""
+    joined = b""
+    for archive in sorted((c.root / "archives" / run).iterdir()):
+        own = [int(word) for word in archive.name.split("-")[1:]]
+        if max(first, own[0]) < min(end, own[1]):
+            joined += ok(tl("read", "--archive", archive, *log, "--from", max(first, own[0]), "--to", min(end, own[1])))
+    return joined
+
+
+def expect_samples(frames, rounds, what):
+    assert (len(frames), frames.count(FLAG)) == (rounds * FRAME, 0), (what, frames.find(FLAG), frames.count(FLAG))
+
+
+def go_on_after_a_wait():
+    # What only the absent two have heard, no run can log.
+    pairs = [{each["machine"] for each in feed["receivers"]} for feed in antennas("sky")]
+    off = next(two for two in itertools.combinations(c.machines, 2) if all(pair - set(two) for pair in pairs))
+    for name in c.machines:
+        c.procs[name].kill()
+        c.procs[name].wait()
+    for name in set(c.machines) - set(off):
+        c.restart(name)
+    assert until(lambda: "tidelock switch --at now --next sky " in str(c.status("sky")), 90), c.status("sky")
+    had = {feed["name"]: feed["acked"] for feed in antennas("sky")}
+    need(until(lambda: now() > max(had.values()) + 10 * RATE, 60), "no time passes")
+    ok(c("switch", "--at", "now", "--next", "sky", "sky2", c.root / "sky", "--next", "core", "core2", c.root / "core"))
+    catch_up("core2")
+    first, end = min(had.values()), c.status("core2")["outputs"][0]["saved"] - RATE
+    assert {feed["first"] for feed in c.status("sky2")["inputs"]} == {first}
+    for name in off:
+        c.restart(name)
+    for name, acked in had.items():
+        expect_samples(ok(c("read", "--run", "sky2", "--feed", name, "--from", acked, "--to", end)), end - acked, name)
+        kept = ok(c("read", "--run", "sky", "--feed", name, "--from", heard, "--to", acked, "--follow"))
+        expect_samples(kept, acked - heard, f"the old {name}")
+
+
+for line in "ip link set lo up multicast on", "ip route add 239.0.0.0/8 dev lo":
+    need(sp.run(line.split()).returncode == 0, line)
+threading.Thread(target=digitisers, daemon=True).start()
+with ReleaseLab() as c:
+    os.environ["XDG_CONFIG_HOME"] = str(c.root / "config")
+    c.begin(5)
+    new = c.next_release()
+    recording = "--record", "--source", SOURCE, "--standby", "--flag-silent", 15
+    design("sky", [1, 2, 3], *recording)
+    design("sky2", [2, 3, 4, 5], *recording)
+    slices = {"core": design("core", [1, 2, 3], "--integration", 40, "--control"),
+              "core2": design("core2", [2, 3, 4, 5], "--integration", 200, "--control")}
+    ok(c("submit", c.root / "sky", "--name", "sky", "--machines", 5, "--retain", 100_000))
+    need(until(lambda: c.healthy() and has_standbys(), 90), c.status())
+    heard = now()
+    ok(c("submit", c.root / "core", "--name", "core", "--feeds-of", "sky", "--from", heard + 2 * RATE))
+    catch_up("core")
+    if "waiting" in sys.argv:
+        sys.exit(go_on_after_a_wait())
+
+    follow("sky", "core")
+    ok(c("operate", "--run", "core", input=b"correct a3 gain=0\nscan now fieldB 200 -80\n"), "operate")
+    on = c.switch_off("m4")
+    need(until(has_standbys, 90), "it lacks a receiver")
+    pause_for(fail_to_upgrade)
+    pause_for(upgrade)
+    pause_for(change_key)
+    c.restart("m4")
+
+    switch = ["switch", "--next", "sky", "sky2", c.root / "sky2", "--next", "core", "core2", c.root / "core2"]
+    assert b"would get no more input" in c(*switch[:5], "--at", "now").stderr
+    change = START + (now() // RATE + 25 | 1)  # Amid an integration of either correlator.
+    at = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(change))
+    c.start("switch", [c.program, *switch, "--at", at, *c.at])
+    c.await_log("switch", "run sky2 records")
+    c.kill("switch")
+    ok(c(*switch, "--at", at), "switch")
+    states = [c.status(run)["state"] for run in ("sky", "core", "sky2", "core2")]
+    assert states == ["done", "done", "running", "running"], states
+    assert c.status("sky2")["retain"] == 100_000
+    follow("sky2", "core2")
+    catch_up("core2")
+    for run in "sky2", "core2":
+        c.await_log(f"follow-{run}", "it begins at round")
+    end = c.status("core2")["outputs"][0]["saved"] - RATE
+    for run in "core2", "sky2":
+        ok(c("stop", "--run", run))
+    for run in "sky", "core", "sky2", "core2":
+        assert c.procs[f"follow-{run}"].wait(180) == 0, (c.root / f"follow-{run}.log").read_text()[-1000:]
+        for archive in (c.root / "archives" / run).iterdir():
+            assert ok(tl("audit", archive), archive) == (b"intact\n" if "sky" in run else b"identical\n")
+
+    change = (change - START) * RATE
+    for number in 1, 2, 3:
+        expect_samples(archived("sky", ["--feed", f"a{number}"], heard, change), change - heard, f"a{number}")
+    for number in 2, 3, 4, 5:
+        expect_samples(archived("sky2", ["--feed", f"a{number}"], change, end), end - change, f"the next a{number}")
+    before = integrations(archived("core", ["visibilities"], 0, 1 << 60), slices["core"], 40, 8, 3)
+    after = integrations(archived("core2", ["visibilities"], 0, 1 << 60), slices["core2"], 200, 8, 4)
+    seam = change + 100
+    assert list(before) == list(range(min(before), seam // 40)), (list(before)[-3:], seam)
+    last = after[max(after)][1]
+    for index in range(seam // 200, max(after) + 1):  # Any earlier one is the guest's lead-in.
+        field, sums = after[index]
+        assert field == "fieldB" and [sums[3, i, i][0] != 0 for i in range(4)] == [True, False, True, True], sums
+        assert sums[3, 0, 2][1] == last[3, 0, 2][1] > 0, f"integration {index} lacks samples"
