@@ -925,6 +925,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2590: An order to release a copy, under a forged plan, stopped the agent](bugs/2590-release-under-a-forged-plan.md)
 - [2591: A head with a slow disk sealed its log, only to lead it again](bugs/2591-slow-head-seals-to-stay.md)
 - [2720: An order for a correlator with no end did not reach the next](bugs/2720-orders-miss-the-successor-of-an-endless-correlator.md)
+- [2722: With a long `--flag-silent`, a dead antenna was never flagged](bugs/2722-trials-keep-a-dead-antenna-unflagged.md)
 - [2721: A guest with no end made only flags after its `--days`](bugs/2721-endless-guest-outlasts-its-delay-model.md)
 - [2740: A layout's delays were named, and not applied](bugs/2740-layouts-delay-is-not-applied.md)
 - [2680: A stop dropped the last samples that had been heard](bugs/2680-stop-drops-the-last-samples.md)

@@ -242,6 +242,7 @@ void Collector::note_heard() {
   }
   if (end == before) return;
   heard_at_ = access_.loop.now();
+  silence_.note_broken();
   // What had gathered before this collector began says nothing of how the stream comes.
   if (heard_end_) silence_.note_heard(std::min(first, end) / frame_bytes(), end / frame_bytes(), heard_at_);
   heard_end_ = end;

@@ -51,9 +51,11 @@ bool Silence::is_left_behind(Round next, Duration lead, Time now) const {
 
 Round Silence::flag_end(Duration silent_for, Round next, Time now) {
   if (limit_ == 0s || rate_ <= 0 || silent_for == 0s) return 0;
+  // Other machines are tried in turn for a silent stream, and each has heard nothing only since it began.
+  silent_since_ = std::min(silent_since_, now - silent_for);
   const Duration patience = std::max(limit_ - kTimeToFlag, longest_pause());
   const Duration margin = std::max(std::min((limit_ - kTimeToFlag) / 2, kLongestMargin), longest_pause() / 2);
-  if (!is_flagging_ && (silent_for < patience || !is_left_behind(next, lateness_ + margin, now))) return 0;
+  if (!is_flagging_ && (now - silent_since_ < patience || !is_left_behind(next, lateness_ + margin, now))) return 0;
   is_flagging_ = is_known_ = true;
   // The array's round is old already when it gets here, so a trail as long as the patience would exceed that.
   return array_at(now - lateness_ - std::max(margin, longest_pause()));

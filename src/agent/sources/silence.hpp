@@ -20,6 +20,7 @@ class Silence {
   Silence(Duration limit, Duration longest, double rate) : limit_(limit), longest_(longest), rate_(rate) {}
 
   void note_flagged_before() { is_flagging_ = is_known_ = true; }  // By an earlier head.
+  void note_broken() { silent_since_ = kNever; }                   // By any sample.
   void note_heard(Round first, Round end, Time now);
   // Half of the antennas that are not being flagged have logged so much. At `is_last` they will log no more.
   void note_array(Round round, bool is_last, Time now);
@@ -45,6 +46,7 @@ class Silence {
   std::array<Lags, 2> lags_;  // In this period, and the one before.
   std::optional<Time> first_heard_at_;
   Time period_began_at_{};
+  Time silent_since_ = kNever;
   Duration lateness_{};                       // Behind the array, when it was last heard.
   std::deque<std::pair<Time, Round>> array_;  // Oldest first.
   bool is_array_done_ = false;

@@ -576,6 +576,14 @@ TEST_F(SilentAntenna, ThatNeverBeganIsGivenTenSeconds) {
   expect_whole(1);
 }
 
+// Bug: 2722
+TEST_F(SilentAntenna, IsFlaggedAfterALongLimitThoughOtherMachinesAreTriedMeanwhile) {
+  prepare("abcde", 3, 15);
+  observe([&] { antenna(0).is_dead = true; });
+  world.run_for(10s);
+  EXPECT_LT(lag(), 3s);
+}
+
 TEST_F(SilentAntenna, ThatWasLateReturnsAsLateWithoutLoss) {
   prepare("abcd", 3, 1);
   observe([&] { antenna(0).lateness = 3s; });
