@@ -102,3 +102,17 @@ The head cannot tell whose a claim is, so a collector's own stale claim would ba
 ## `--max-gap`
 
 The agent does not know the command's `--max-gap`, since nothing reads commands any more. A fixed 60 s would overrule the user. So a longer jump is believed if the head's clock allows it, or if every listening receiver has made it.
+
+## The five nights again
+
+With volunteers in place, one run each, on four cores of a host whose load was 130 to 200. Networks had no cap, but for the slow pair's. No sum was wrong.
+
+| fault | antenna-seconds lost | the reader was behind by at most |
+|---|---|---|
+| All machines and etcd are off for 14 s. | 12.8 to 13.3 of each antenna, in which no receiver ran | 24 s |
+| etcd is away for 60 s, and a head is lost meanwhile. | 0. With 6 GB for all disks, a first run filled them and gave no result; this one had 16. | 50 s |
+| Both of an antenna's machines are slow. | 0 | 5.3 s |
+| An antenna is silent for 40 s. | 0.07 beyond the silence | 2.2 s |
+| Every machine reboots in turn. | 0 | 2.0 s |
+
+The loss beyond the silence is not the collector's. Both receivers counted 100,243 packets as missing, which is all of the 40.097 s that were flagged.

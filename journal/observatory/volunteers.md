@@ -32,3 +32,13 @@ Of 170 cases with real receivers, 165 passed at the first try.
 - One pull of 8 MiB is under way at a time, where a writer had a window of 32. That bounds a distant station.
 - A killed receiver is awaited at the next lost packet, as a dead machine is.
 - The head no longer sees how long a volunteer's frames queue on their way, which was one of the signs of a slow path.
+
+`radio/bench/receiver.py`, with the cluster and the digitiser on the same four cores of a host whose load was 200. The two ran in turn.
+
+| | with `Forwarder` | as a volunteer that shelved after 1 s |
+|---|---|---|
+| 0.66 Gbit/s, share of a core | 14, 19, 19, 18% | 35, 41, 42, 43% |
+| 2 Gbit/s, one run | 38%, no loss | 78%, and the kernel dropped 27,003 packets of 183,552 |
+
+That cluster was about a second behind, so much of the stream went to the disk and back, on the receiver's one core. Those threads were the largest part of a profile.
+We had taken the service's one second for granted. A volunteer now shelves after half of `--hold`, as the spool did. It has not been timed since.

@@ -72,6 +72,8 @@ class OwnStream {
         feed_(session.client.view().access(), streams_, session.feed),
         shelver_(session.client.loop(), streams_.places(), id_),
         ticker_(session.client.loop(), kShelvingPeriod, [this] { tick(); }) {
+    // Here the disk's work shares a process, and often a core, with the packets, which cannot wait.
+    shelver_.keep_in_memory_for(from_seconds(session.options.packets.hold_s / 2));
     const Folder shelves(streams_.places().disk());
     folder_.take_in_spool(id_);
     feed_.listen(job_, session.plan().options.rounds, true);

@@ -27,6 +27,7 @@ Shelver::Shelver(Loop& loop, const StreamPlaces& places, StreamId stream)
     : loop_(loop),
       memory_(places.memory(stream)),
       shelf_(places.disk(stream)),
+      patience_(kMoment),
       workers_(loop, "shelf", kMostWrites + 1) {
   needed_.add({0, kForever});
 }
@@ -52,7 +53,7 @@ void Shelver::tick() {
   ByteSet old;
   for (const SampleRing::Stretch& stretch : stretches) {
     unsaved.add(stretch.span);
-    if (loop_.now() - stretch.begun_at > kMoment) old.add(stretch.span);
+    if (loop_.now() - stretch.begun_at > patience_) old.add(stretch.span);
   }
   unsaved = saved.missing(unsaved.within(needed_));
   unsaved.remove(writing_);

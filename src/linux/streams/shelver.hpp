@@ -16,6 +16,7 @@ class Shelver {
  public:
   Shelver(Loop& loop, const StreamPlaces& places, StreamId stream);
 
+  void keep_in_memory_for(Duration time) { patience_ = std::max(patience_, time); }
   void tick();  // Throws Failure if the process lacks the means.
   const SampleRing* ring() const { return ring_.get(); }
   // The machine may be about to go off. So the last samples may take any room that is
@@ -35,6 +36,7 @@ class Shelver {
   std::filesystem::path memory_;
   std::unique_ptr<SampleRing> ring_;
   StreamShelf shelf_;
+  Duration patience_;
   ByteSet needed_;
   ByteSet due_;
   ByteSet writing_;
