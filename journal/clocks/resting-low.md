@@ -21,15 +21,17 @@ A trunk gathers for at most a quarter of what the link rests with, but keeps the
 
 ## What it gives
 
-Four antennas on ten agents of one host, which had over four runnable processes for each core. One run each, in seconds. The digests of 400,000 rounds were equal.
+Four antennas at 20,000 rounds/s on ten agents of one idle host of 32 cores. Three runs each, in turn; in seconds. All six had the same digest of 400,000 rounds.
 
-| | by default: latest round, longest gap | `--latency 0.5` |
-|---|---|---|
-| all well (the medians were 3.21 and 0.56) | 3.36, 0.07 | 0.93, 0.14 |
-| an engine is frozen for 1 s | 3.37, 0.08 | 1.45, 0.88 |
-| one engine or another is always frozen, for 0.4 s | 3.66, 0.20 | 0.82, 0.32 |
-| an engine is killed | 3.32, 0.05 | 0.68, 0.13 |
-| its machine is lost | 3.46, 0.06 | 0.98, 0.42 |
+| | by default: latest round | longest gap | `--latency 0.5`: latest round | longest gap |
+|---|---|---|---|---|
+| all well (medians: 3.12 to 3.14, and 0.39 to 0.41) | 3.14 to 3.19 | 0.03 to 0.04 | 0.45 to 0.48 | 0.04 to 0.07 |
+| an engine is frozen for 1 s | 3.14 to 3.18 | 0.03 to 0.04 | 1.28 to 1.37 | 0.88 to 0.91 |
+| one engine or another is always frozen, for 0.4 s | 3.18 to 3.23 | 0.04 to 0.08 | 0.70 to 0.76 | 0.29 to 0.30 |
+| an engine is killed | 3.15 to 3.35 | 0.04 to 0.07 | 0.43 to 0.44 | 0.04 |
+| its agent is killed, and stays away | 3.19 to 3.34 | 0.05 to 0.08 | 0.45 to 0.53 | 0.05 to 0.14 |
+
+An antenna took 0.89, 1.10 and 1.06 cores by default, and 1.07, 1.08 and 1.13 at 0.5 s. On a host with over four runnable processes for each core, one run had a median of 0.56 s, and 0.93 at worst.
 
 It is not the default, since the rate has yet to be shown to hold with it on many machines.
 

@@ -83,6 +83,9 @@ Live packets of six antennas on 15 machines, one run each, with no cap on the ne
 
 With networks that were 70% full, the reader did not come back in any of the five, as recovery fed on itself. That was so before. The night without etcd then also filled its 6 GB of disk, and ended early.
 
+A later night, on four cores that were 99% busy, had the reader 0.31 s behind before an antenna fell silent and 1.11 s at worst. So it was held up for 0.8 s.
+The attendant keeps the control feed ahead of the slowest antenna, and that feed was at times later than the flags. To follow the median instead has not been tried.
+
 ## What it costs
 
 Cores for one antenna at 20,000 rounds a second, with six antennas on six agents of one idle host, and one receiver each. The two versions ran in turn.
