@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "core/bulk_copy.hpp"
+#include "core/sample_coder.hpp"
 
 namespace tidelock {
 namespace {
@@ -11,6 +12,9 @@ constexpr LinkId kAnnouncement = UINT32_MAX;
 constexpr LinkId kStamps = UINT32_MAX - 1;       // The round is the stamp, and the beacon the echo, if the count is 1.
 constexpr LinkId kSilence = UINT32_MAX - 2;      // The count is the sender's longest, in ms.
 constexpr LinkId kWantsCredit = UINT32_MAX - 3;  // At once, since a window is used up.
+constexpr LinkId kPacked = UINT32_MAX - 4;       // So are the frames of the next entry.
+constexpr std::size_t kLeastPackedBytes = 256;
+constexpr int kRestFromPacking = 32;  // Times that a link's frames go as they are, after some that hardly shrank.
 // The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
 constexpr std::size_t kEnoughBytes = 48 * kKiB;
@@ -32,6 +36,13 @@ std::uint64_t passed_on(Beacon beacon, const Trunk::Timing& timing) {
   Beacon older = wait > 0ms ? beacon.aged(wait) : beacon;
   older.fill = beacon.fill;
   return older.pack();
+}
+
+// One for all the trunks of a thread, so that it stays in the cache. It is valid until the next call.
+std::span<std::byte> scratch(std::size_t bytes) {
+  thread_local std::vector<std::byte> memory;
+  memory.resize(std::max(memory.size(), bytes));
+  return std::span(memory).first(bytes);
 }
 
 }  // namespace
@@ -148,7 +159,27 @@ void Trunk::queue_all_credit() {
   }
 }
 
-// The slots are sent without a copy. None is overwritten while it waits, since only this connection brings credit.
+// Says whether that was worth while. The plain coder is not, since one thread carries all of a machine's trunks.
+bool Trunk::queue_packed(End& end, ByteView slots) {
+  const SampleCoder& coder = SampleCoder::best();
+  if (slots.size() < kLeastPackedBytes || coder.is_plain()) return false;
+  if (end.unpacked_turns > 0) {
+    --end.unpacked_turns;
+    return false;
+  }
+  const std::span<std::byte> room = scratch(SampleCoder::room_to_pack(slots.size()));
+  const std::size_t bytes = coder.pack(slots, room);
+  if (bytes + sizeof(Entry) > slots.size() - slots.size() / 16) {
+    end.unpacked_turns = kRestFromPacking;
+    return false;
+  }
+  entries_.push_back({kPacked});
+  body_.push_back(Buffer::copy_of(room.first(bytes)));
+  return true;
+}
+
+// Slots that are not packed are sent without a copy. None is overwritten while it waits, since only this connection
+// brings credit.
 void Trunk::queue_frames(End& end) {
   const std::size_t frame_bytes = end.ring.place().frame_bytes;
   const std::size_t batch_bytes = timing_.period_factor * kBatchBytes;
@@ -156,8 +187,8 @@ void Trunk::queue_frames(End& end) {
     const Round most = std::max<Round>(1, (batch_bytes - body_bytes_) / frame_bytes);
     const ByteView slots = end.ring.run(end.told, std::min(written, end.told + most));
     const auto count = static_cast<std::uint32_t>(slots.size() / frame_bytes);
+    if (!queue_packed(end, slots)) body_.emplace_back(region_, slots);
     entries_.push_back({end.link, count, end.told, passed_on(end.ring.writer_beacon(), timing_)});
-    body_.emplace_back(region_, slots);
     body_bytes_ += slots.size();
     end.told += count;
     if (end.told == end.window_end()) entries_.push_back({kWantsCredit});
@@ -188,11 +219,16 @@ void Trunk::receive(const Message& message) {
   ByteView body = message.body.view();
   bool may_send = false;
   bool owes_credit = false;
+  bool is_packed = false;
   for (std::size_t offset = 0; offset < message.head.size(); offset += sizeof(Entry)) {
     Entry entry;
     std::memcpy(static_cast<void*>(&entry), message.head.data() + offset, sizeof entry);
     if (entry.link == kStamps) {
       take_stamps(entry);
+      continue;
+    }
+    if (entry.link == kPacked) {
+      is_packed = true;
       continue;
     }
     if (entry.link == kWantsCredit) {
@@ -213,6 +249,8 @@ void Trunk::receive(const Message& message) {
     Ring& ring = end->ring;
     if (end->outbound) {
       may_send |= take_credit(*end, entry);
+    } else if (std::exchange(is_packed, false)) {
+      body = body.subspan(take_packed(ring, entry, body));
     } else {
       const std::size_t bytes = std::size_t{entry.count} * ring.place().frame_bytes;
       well_formed(bytes <= body.size(), "frames that are not there");
@@ -249,6 +287,15 @@ void Trunk::take_stamps(const Entry& entry) {
   if (gauge_ == nullptr) return;
   gauge_->round_trip.store(round_trip_.average(), std::memory_order_relaxed);
   gauge_->heard_at.store(heard_at_, std::memory_order_relaxed);
+}
+
+std::size_t Trunk::take_packed(Ring& ring, const Entry& entry, ByteView body) {
+  well_formed(entry.count <= std::max<std::size_t>(1, kBatchBytes / ring.place().frame_bytes), "too many frames");
+  const std::span<std::byte> frames = scratch(std::size_t{entry.count} * ring.place().frame_bytes);
+  const std::optional<std::size_t> bytes = SampleCoder::best().unpack(body, frames);
+  well_formed(bytes.has_value(), "frames that cannot be unpacked");
+  take_frames(ring, entry, frames);
+  return *bytes;
 }
 
 void Trunk::take_frames(Ring& ring, const Entry& entry, ByteView bytes) {

@@ -4,6 +4,8 @@
 // has been read at the far end, and then in its history. On each connection the reader says which frame it needs next,
 // so either cell may have started from a cut that the other has long passed.
 //
+// Frames that shrink go through core/sample_coder.
+//
 // A message costs as much as tens of kilobytes, so after sending one the trunk gathers: it holds back what follows
 // until there is enough for another. It never holds more than a quarter of what the far node has in hand, so every
 // cycle of waits keeps most of its rounds in motion, nor for longer than those rounds should take. After a quiet spell,
@@ -89,6 +91,7 @@ class Trunk {
     Round arrived = 0;            // What it had then.
     Round window = kNoWindow;     // The most that may be on its way.
     std::optional<Round> step;    // Less, until it has caught up on this connection.
+    int unpacked_turns = 0;       // Before it tries again to pack its frames.
 
     Round window_end() const { return arrived + std::min(window, step.value_or(window)); }
     Round sendable_end() const { return std::min(*credit + ring.place().bound(), window_end()); }
@@ -109,10 +112,12 @@ class Trunk {
   void queue_credit(End& end);
   void queue_all_credit();
   void queue_frames(End& end);
+  bool queue_packed(End& end, ByteView slots);
   bool take_credit(End& end, const Entry& entry);  // Whether frames were waiting for it.
   void send_queued();
   void receive(const Message& message);
   void take_stamps(const Entry& entry);
+  static std::size_t take_packed(Ring& ring, const Entry& entry, ByteView body);  // Says how much of it they took.
   static void take_frames(Ring& ring, const Entry& entry, ByteView bytes);
 
   Loop& loop_;

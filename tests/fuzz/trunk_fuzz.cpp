@@ -31,7 +31,7 @@ Message draw_batch(Draw& draw) {
     words.insert(words.end(), {draw.make<LinkId>() | draw.number() << 32, draw.number(), draw.number()});
   }
   const Buffer head = draw.below(16) == 0 ? draw.bytes() : Buffer::copy_of(std::as_bytes(std::span(words)));
-  return {2, head, Buffer(std::string(draw.below(8 * kCacheLine), 'x'))};
+  return {2, head, draw.below(4) == 0 ? draw.bytes() : Buffer(std::string(draw.below(8 * kCacheLine), 'x'))};
 }
 
 }  // namespace

@@ -1,10 +1,13 @@
 // Credits: in one ring, and between the two rings that a trunk joins.
 #include <gtest/gtest.h>
 
+#include <cstring>
 #include <deque>
 
 #include "cluster/sim_memory.hpp"
+#include "core/sample_coder.hpp"
 #include "link/trunk.hpp"
+#include "support/samples.hpp"
 #include "world/world.hpp"
 
 namespace tidelock::sim {
@@ -27,9 +30,9 @@ struct Wire final : Connection {
 // One machine's ring for the link. Each frame starts with the low byte of its round.
 struct Side {
   Side(Loop& loop, BellId writer, BellId reader, std::uint32_t lead = 0, std::uint32_t history = 0,
-       Round start = kStart)
-      : ring(*region, {1024, 2048, kBound + history, 4, writer, reader, reason_for_ring(0), reason_for_ring(1), 0,
-                       false, history}),
+       Round start = kStart, std::uint32_t frame_bytes = 4)
+      : ring(*region, {1024, 2048, kBound + history, frame_bytes, writer, reader, reason_for_ring(0),
+                       reason_for_ring(1), 0, false, history}),
         trunk(loop, region, &gauge) {
     ring.start_at(start);
     trunk.add({0, {}, ring.place(), lead, start});
@@ -57,7 +60,7 @@ struct Side {
     ring.publish_read(ring.read() + count);
   }
 
-  std::shared_ptr<SimRegion> region = std::make_shared<SimRegion>(4096);
+  std::shared_ptr<SimRegion> region = std::make_shared<SimRegion>(16 * kKiB);
   Ring ring;
   std::deque<Message> sent;
   TrunkGauge gauge;
@@ -92,6 +95,34 @@ TEST_F(Credits, ARingHasRoomForItsBoundAndRemembersItsPeak) {
   EXPECT_EQ(near.room(), 1U);
   EXPECT_EQ(near.ring.occupancy(), kBound - 1);
   EXPECT_EQ(near.ring.peak(), kBound);
+}
+
+TEST_F(Credits, SamplesCrossInFewerBytesAndAnyOthersAsTheyAre) {
+  constexpr std::uint32_t kFrameBytes = 1024;
+  constexpr Round kRounds = 400;
+  const auto share_sent = [&](const std::string& samples) {
+    Side writer(loop, kFirstNodeBell, kRelayBell, 0, 0, 0, kFrameBytes);
+    Side reader(loop, kRelayBell, kFirstNodeBell, 0, 0, 0, kFrameBytes);
+    std::string got;
+    double sent = 0;
+    for (Round round = 0; round < kRounds; round += 4) {
+      reader.deliver_to(writer);
+      for (Round i = round; i < round + 4; ++i)
+        std::memcpy(writer.ring.slot(i), &samples[i * kFrameBytes], kFrameBytes);
+      writer.ring.publish_written(round + 4);
+      writer.trunk.flush();
+      for (const Message& message : writer.sent) sent += static_cast<double>(message.body.size());
+      writer.deliver_to(reader);
+      for (Round i = round; i < reader.ring.written(); ++i)
+        got.append(reinterpret_cast<const char*>(reader.ring.slot(i)), kFrameBytes);
+      reader.ring.publish_read(reader.ring.written());
+    }
+    EXPECT_TRUE(got == samples);
+    return sent / static_cast<double>(samples.size());
+  };
+  EXPECT_EQ(share_sent(widened_samples(kRounds * kFrameBytes, 8)), 1);
+  EXPECT_LE(share_sent(uneven_samples(kRounds, kFrameBytes)), 1);
+  EXPECT_LE(share_sent(noise_samples(kRounds * kFrameBytes, 16)), SampleCoder::best().is_plain() ? 1 : 0.78);
 }
 
 TEST_F(Credits, WritingBeyondTheBoundIsCaught) { EXPECT_THROW(near.write(kBound + 1), BrokenInvariant); }
