@@ -2,6 +2,7 @@
 
 This is the one place that knows how the files are laid out: LOG-EPOCH-FIRST.log holds frames, and
 LOG-EPOCH-FIRST.SofK.log holds shard S of each, in a code that needs K. Every one is followed by a trailer.
+The checker feeds random bytes, which are never packed, so its files have no slot in their names.
 """
 import contextlib
 import errno

@@ -23,6 +23,8 @@ add_test(NAME simulator_keeps_them_when_racks_are_lost COMMAND tidelock_sim --ra
 set_tests_properties(simulator_keeps_them_when_racks_are_lost PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_them_with_sources_and_senders COMMAND tidelock_sim --sources --seeds 300 --jobs 2)
 set_tests_properties(simulator_keeps_them_with_sources_and_senders PROPERTIES LABELS script PROCESSORS 2)
+add_test(NAME simulator_keeps_them_in_packed_logs COMMAND tidelock_sim --samples --seeds 100 --jobs 2)
+set_tests_properties(simulator_keeps_them_in_packed_logs PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_them_with_guests COMMAND tidelock_sim --guests --seeds 100 --jobs 2)
 set_tests_properties(simulator_keeps_them_with_guests PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_both_histories_of_a_host COMMAND tidelock_sim --split --seeds 100 --jobs 2)

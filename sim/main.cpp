@@ -27,6 +27,7 @@ struct Options {
   bool analysts = false;
   bool sources = false;
   bool racks = false;
+  bool samples = false;
   bool guests = false;
   bool split = false;
   bool confined = false;
@@ -49,6 +50,7 @@ struct Board {
 
 // What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (options.samples) return run_samples_trial(seed, tally, options.verbose).violation;
   if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose).violation;
   if (options.split) return run_split_trial(seed, tally, options.verbose).violation;
   if (options.guests) return run_guests_trial(seed, tally, options.verbose).violation;
@@ -120,6 +122,7 @@ int main(int argc, char** argv) {
   app.add_flag("--analysts", options.analysts, "As --operators, with pins, audits and replays too");
   app.add_flag("--sources", options.sources, "Have the cluster start sources, and senders draw heads");
   app.add_flag("--racks", options.racks, "Put the machines of every seed in racks, which fail as a whole");
+  app.add_flag("--samples", options.samples, "Feed five machines or more with samples, which their logs pack");
   app.add_flag("--guests", options.guests, "Run a recording, and guests that follow its feeds");
   app.add_flag("--split", options.split, "Give a recording and its guests two histories, which then meet");
   app.add_flag("--confined", options.confined, "Strike a wide graph in fair weather; no sound node may go back");

@@ -7,6 +7,17 @@
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
+namespace {
+
+// Keeps from eight bits of each sample down to one, or only flags. It changes every few rounds.
+void quieten(Round round, std::span<std::byte> frame) {
+  const Round stretch = round / 7;
+  const auto lost_bits = static_cast<int>((stretch * stretch + round / 50) % 11);
+  for (std::byte& sample : frame)
+    sample = static_cast<std::byte>(lost_bits > 7 ? 0x80 : static_cast<std::int8_t>(sample) >> lost_bits);
+}
+
+}  // namespace
 
 Clients::Clients(SimCluster& cluster, const Scenario& scenario, Referee& referee)
     : cluster_(cluster),
@@ -118,7 +129,10 @@ void Clients::feed(Process& process, ClusterView& view, LogId log, Round first, 
     const Round due = std::min(rounds, cluster_.world().now() * rounds / scenario_.storm + (rival != 0 ? 8 : 0));
     Buffers batch;
     for (Round round = client.end(); round < due && batch.size() < client.room(); ++round) {
-      const auto fill = [&](std::span<std::byte> to) { reference::fill_noise(rival << 8 | log, round, to); };
+      const auto fill = [&](std::span<std::byte> to) {
+        reference::fill_noise(rival << 8 | log, round, to);
+        if (scenario_.has_samples) quieten(round, to);
+      };
       const bool known = rival == 0 && !referee_.frame(log, round).empty();
       batch.push_back(unacked.emplace_back(known ? referee_.frame(log, round) : Buffer::build(frame_bytes, fill)));
     }

@@ -35,7 +35,6 @@ Drives::Drives(SimCluster& cluster) : cluster_(cluster) {
 
 void Drives::note_synced(std::size_t machine, const std::string& path, std::uint64_t offset, std::size_t size) {
   const std::string_view all = *cluster_.machines()[machine].computer().drive().durable(path);
-  const Buffer bytes = borrow(all.substr(offset, size));
   const auto file = log_file(path);
   if (!file) {
     for (const Snapshot& snapshot : open_bundle(cluster_.plan().run, borrow(all)))
@@ -43,12 +42,14 @@ void Drives::note_synced(std::size_t machine, const std::string& path, std::uint
     return;
   }
   const RecordFormat format = format_of(cluster_.plan(), *file);
-  const Round first = file->first + offset / format.record_bytes();
+  const Round first = file->first + offset / format.narrowed(file->slot).record_bytes();
+  const Buffer bytes = format.widen(borrow(all.substr(offset, size)), file->slot);
   std::vector<Sighting>& seen = records_[{file->log, file->epoch}];
   seen.resize(std::max(seen.size(), first + format.count(bytes)));
   for (Round i = 0; i < format.count(bytes); ++i) {
     if (!format.is_sound(first, bytes, i)) continue;
-    check(seen[first + i].add(machine, *file, cluster_.plan().logs[file->log].frame_bytes, format.frame(bytes, i)),
+    check(seen[first + i].add(machine, *file, cluster_.plan().logs[file->log].frame_bytes, format.frame(bytes, i),
+                              format.is_packed(bytes, i)),
           "write-once", "{} has other bytes for round {}", path, first + i);
   }
 }
@@ -88,8 +89,9 @@ Drives::Stock Drives::stock_of(const Drive::Image& image) const {
     if (const auto file = log_file(path)) {
       const RecordFormat format = format_of(cluster_.plan(), *file);
       RoundSet& rounds = stock.records[{file->log, file->epoch}][file->shard];
-      for (Round i = 0; i < format.count(bytes); ++i) {
-        if (format.is_sound(file->first, bytes, i)) rounds.add({file->first + i, file->first + i + 1});
+      const Buffer records = format.widen(bytes, file->slot);
+      for (Round i = 0; i < format.count(records); ++i) {
+        if (format.is_sound(file->first, records, i)) rounds.add({file->first + i, file->first + i + 1});
       }
     } else {
       for (const Snapshot& snapshot : open_bundle(cluster_.plan().run, bytes))
@@ -229,7 +231,7 @@ std::size_t Drives::traces(EpochKey key, Round round) const {
     return std::ranges::any_of(machine.computer().drive().snapshot(), [&](const auto& entry) {
       const auto file = log_file(entry.first);
       return file && EpochKey{file->log, file->epoch} == key && file->first <= round &&
-             round < file->first + format_of(cluster_.plan(), *file).count(borrow(entry.second));
+             round < file->first + format_of(cluster_.plan(), *file).narrowed(file->slot).count(borrow(entry.second));
     });
   });
 }
@@ -242,10 +244,11 @@ void Drives::erase(LogId log, Round round) {
       const auto file = log_file(path);
       if (!file || file->log != log || file->first > round) continue;
       const RecordFormat format = format_of(cluster_.plan(), *file);
-      const std::size_t record_bytes = format.record_bytes();
+      const std::size_t record_bytes = format.narrowed(file->slot).record_bytes();
       const std::uint64_t offset = (round - file->first) * record_bytes;
       if (offset + record_bytes > drive.visible(path)->size()) continue;
-      if (!format.is_sound(file->first, borrow(*drive.visible(path)), round - file->first)) continue;
+      if (!format.is_sound(file->first, format.widen(borrow(*drive.visible(path)), file->slot), round - file->first))
+        continue;
       drive.flip_bit(path, 8 * offset + cluster_.world().random().below(8 * record_bytes));
     }
   }

@@ -17,17 +17,22 @@ void crowd(Scenario& scenario, Random& random) {
 
 }  // namespace
 
-Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
+Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded, bool has_samples) {
   static constexpr Pacing kPacings[] = {Pacing::elastic, Pacing::greedy, Pacing::barrier};
   Scenario scenario;
   RunOptions& options = scenario.options;
   const bool large_frames = random.chance(0.01);
-  const std::uint64_t most_frame_bytes = large_frames ? (crowded ? 64 : 256) * kKiB : 128;
+  const std::uint64_t most_frame_bytes = large_frames ? (crowded ? 64 : 256) * kKiB : has_samples ? 4 * kKiB : 128;
   options.machines = static_cast<std::uint32_t>(random.chance(0.15) ? 2 : random.between(3, 7));
   if (!crowded && random.chance(0.02)) options.machines = static_cast<std::uint32_t>(random.between(10, 12));
+  if (has_samples) options.machines = std::max<std::uint32_t>(options.machines, Code::kLeastCoded);
+  scenario.has_samples = has_samples;
   options.rounds = large_frames ? random.between(10, 30) : random.between(60, 500);
   const auto draw_graph = crowded ? draw_crowded_graph : draw_small_graph;
-  scenario.graph = parse_graph(draw_graph(random, options.machines, most_frame_bytes), "hunt.toml", catalog);
+  const auto is_packed = [](const LogSpec& feed) { return feed.frame_bytes >= kKiB / 2; };
+  do {
+    scenario.graph = parse_graph(draw_graph(random, options.machines, most_frame_bytes), "hunt.toml", catalog);
+  } while (has_samples && std::ranges::none_of(scenario.graph.feeds, is_packed));
   // It is as deterministic as the others, but the cluster must not count on that.
   scenario.graph.nodes[options.rounds / 3 % scenario.graph.nodes.size()].from_plugin = options.rounds % 3 == 0;
   scenario.storm = random.between(2s, 9s);

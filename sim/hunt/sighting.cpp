@@ -5,7 +5,7 @@
 namespace tidelock::sim {
 
 RecordFormat format_of(RunId run, const LogFileName& file, std::uint32_t frame_bytes) {
-  return {run, file.log, file.epoch, Code{file.k}.shard_bytes(file.shard, frame_bytes), file.shard};
+  return file.format(run, frame_bytes);
 }
 
 std::size_t Sighting::own_bytes(Shard shard, std::size_t frame_bytes) const {
@@ -13,9 +13,11 @@ std::size_t Sighting::own_bytes(Shard shard, std::size_t frame_bytes) const {
   return std::min(shard_bytes, frame_bytes - std::min(frame_bytes, (shard - 1) * shard_bytes));
 }
 
-bool Sighting::add(std::size_t machine, const LogFileName& file, std::uint32_t frame_bytes, ByteView bytes) {
+bool Sighting::add(std::size_t machine, const LogFileName& file, std::uint32_t frame_bytes, ByteView bytes,
+                   bool is_packed) {
   k_ = std::max(k_, file.k);
   const Shard shard = file.shard;
+  is_packed_ |= is_packed && shard != kWhole;
   const std::uint32_t sum =
       checksum(shard == kWhole || shard > k_ ? bytes : bytes.first(own_bytes(shard, frame_bytes)));
   const bool is_same = spread_.on[shard] == 0 || sums_[shard] == sum;
@@ -26,7 +28,7 @@ bool Sighting::add(std::size_t machine, const LogFileName& file, std::uint32_t f
 
 bool Sighting::fits(ByteView frame) const {
   ByteView rest = frame;
-  for (Shard shard = 1; shard <= k_; ++shard) {
+  for (Shard shard = 1; shard <= k_ && !is_packed_; ++shard) {
     const std::size_t own = own_bytes(shard, frame.size());
     if (spread_.on[shard] != 0 && sums_[shard] != checksum(rest.first(own))) return false;
     rest = rest.subspan(own);

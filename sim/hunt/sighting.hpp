@@ -12,7 +12,8 @@ RecordFormat format_of(RunId run, const LogFileName& file, std::uint32_t frame_b
 class Sighting {
  public:
   // False if that shard has been seen with other bytes.
-  bool add(std::size_t machine, const LogFileName& file, std::uint32_t frame_bytes, ByteView bytes);
+  bool add(std::size_t machine, const LogFileName& file, std::uint32_t frame_bytes, ByteView bytes,
+           bool is_packed = false);
 
   const Spread& spread() const { return spread_; }
   bool survives(std::size_t losses) const { return spread_.survives(k_, losses); }
@@ -25,6 +26,7 @@ class Sighting {
   std::size_t own_bytes(Shard shard, std::size_t frame_bytes) const;
 
   std::uint8_t k_ = 1;
+  bool is_packed_ = false;
   Spread spread_;
   std::array<std::uint32_t, Code::kWidest + 1> sums_{};  // By shard.
 };

@@ -23,8 +23,8 @@ class Trial {
     for (Computer& computer : world_.computers()) computer.kill_all();
   }
 
-  void run(bool crowded, bool with_sources, bool in_racks) {
-    scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog, crowded);
+  void run(bool crowded, bool with_sources, bool in_racks, bool has_samples = false) {
+    scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog, crowded, has_samples);
     if (in_racks || (!crowded && world_.random().chance(kShareInRacks))) scenario_.add_racks(world_.random());
     if (with_sources) Antennas::add_sources(scenario_, world_.random());
     spdlog::info("{}", scenario_.describe());
@@ -146,6 +146,10 @@ Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose) 
 
 Verdict run_sources_trial(std::uint64_t seed, Tally& tally, bool verbose) {
   return verdict_on<Trial>(seed, tally, verbose, false, true, false);
+}
+
+Verdict run_samples_trial(std::uint64_t seed, Tally& tally, bool verbose) {
+  return verdict_on<Trial>(seed, tally, verbose, false, false, false, true);
 }
 
 Verdict run_racks_trial(std::uint64_t seed, bool with_sources, Tally& tally, bool verbose) {

@@ -30,5 +30,7 @@ Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose =
 Verdict run_sources_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
 // Both draw racks now and then. This one always does.
 Verdict run_racks_trial(std::uint64_t seed, bool with_sources, Tally& tally, bool verbose = false);
+// With coded feeds of samples, whose loudness keeps changing.
+Verdict run_samples_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
 
 }  // namespace tidelock::sim

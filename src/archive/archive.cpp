@@ -68,6 +68,8 @@ void Archive::add(const std::string& path, const Series& series, const std::vect
   TL_ASSERT(lines.size() == series.pieces() * kHashLineBytes);
   add(hashes_path(path), Buffer(std::move(lines)));
   manifest_.series[path] = series;
+  for (std::uint64_t index = 0; index < series.pieces() && series.stored && !manifest_.has_packed_pieces; ++index)
+    manifest_.has_packed_pieces = files_.size(packed_path(piece_path(path, series.piece(index).first))).has_value();
 }
 
 void Archive::add(const Records& records) {

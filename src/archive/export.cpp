@@ -58,7 +58,7 @@ Records write_stretch(SavedObservation& observation, Files& files, StretchId id,
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece) {
   if (!piece.log) return {.records = write_stretch(observation, files, piece.index, piece.series.rounds())};
   const LogLayout log = observation.plan().logs.at(*piece.log);
-  PieceWriter frames(files, frames_path(log), piece.series, piece.index);
+  PieceWriter frames(files, frames_path(log), piece.series, piece.index, log.is_feed);
   std::optional<PieceWriter> sums;
   if (!log.is_feed) sums.emplace(files, output_sums_path(log.name), sums_of(piece.series), piece.index);
   std::optional<PieceWriter> digests;

@@ -89,7 +89,7 @@ std::string piece_path(const std::string& series_path, Round first) {
 
 std::string to_json(const Manifest& manifest) {
   Json json = manifest;
-  json["format"] = kFormat;
+  json["format"] = manifest.has_packed_pieces ? kPackedFormat : kFormat;
   if (manifest.vouched) json["vouched"] = *manifest.vouched;
   if (manifest.late != LateStart{}) json["late_start"] = manifest.late;
   if (manifest.contents != Contents::everything)
@@ -101,12 +101,14 @@ Manifest parse_manifest(std::string_view text) {
   try {
     const Json json = Json::parse(text);
     refuse_oddities(json);
-    if (json.at("format") != kFormat) {
-      throw BadInput(fmt::format("the archive has format {}, and this tidelock reads {}; use the one that wrote it",
-                                 json.at("format").dump(), kFormat));
+    if (json.at("format") != kFormat && json.at("format") != kPackedFormat) {
+      throw BadInput(
+          fmt::format("the archive has format {}, and this tidelock reads {} and {}; use the one that wrote it",
+                      json.at("format").dump(), kFormat, kPackedFormat));
     }
     auto manifest = json.get<Manifest>();
     if (json.contains("vouched")) manifest.vouched = json.at("vouched").get<std::vector<std::string>>();
+    manifest.has_packed_pieces = json.at("format") == kPackedFormat;
     manifest.late = json.value("late_start", LateStart{});
     if (json.contains("only")) {
       demand(json.at("only") == "input" || json.at("only") == "outputs", "it has only something unknown");

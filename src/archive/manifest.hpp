@@ -12,6 +12,7 @@
 namespace tidelock::archive {
 
 inline constexpr std::uint32_t kFormat = 2;
+inline constexpr std::uint32_t kPackedFormat = 3;  // The same, but some pieces are packed.
 
 // A file that is read whole.
 struct FileEntry {
@@ -79,6 +80,7 @@ struct Manifest {
   std::map<std::string, Series> series;
   // The hashes of the code that the signer stands for. Any other is only the cluster's. Early archives do not say.
   std::optional<std::vector<std::string>> vouched;
+  bool has_packed_pieces = false;
   LateStart late;  // If it starts where a guest began.
   Contents contents = Contents::everything;
 };
@@ -107,6 +109,8 @@ inline std::string output_digests_path(const std::string& name) { return "output
 inline std::string hashes_path(const std::string& path) { return path + ".sha256"; }
 // Of "inputs/dish.frames", "inputs/dish/000000000065536.frames".
 std::string piece_path(const std::string& series_path, Round first);
+// And if it is packed, "inputs/dish/000000000065536.packed".
+inline std::string packed_path(const std::string& piece) { return piece.substr(0, piece.rfind('.')) + ".packed"; }
 
 inline constexpr std::size_t kHashLineBytes = 65;  // A hash in hexadecimal, and a newline.
 inline constexpr std::size_t kSumBytes = sizeof(std::uint32_t);

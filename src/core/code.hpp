@@ -11,9 +11,6 @@ namespace tidelock {
 using Shard = std::uint8_t;         // From 1: the first k are the frame's own bytes, and the rest are parity.
 inline constexpr Shard kWhole = 0;  // Not a shard, but the whole frame.
 
-// What is done to frames before they are spread. The numbers are stored.
-enum class Packing : std::uint8_t { none };
-
 struct Code {
   static constexpr std::size_t kWidest = 10;
   static constexpr std::size_t kMirrors = 3;
@@ -22,8 +19,7 @@ struct Code {
   std::uint8_t k = 1;
   std::uint8_t w = 2;
   std::uint8_t n = 2;
-  Packing packing = Packing::none;
-  TL_FIELDS(k, w, n, packing)
+  TL_FIELDS(k, w, n)
   bool operator==(const Code&) const = default;
   void check() const { well_formed(k >= 1 && k < w && w <= n && n <= kWidest, "an absurd code"); }
 

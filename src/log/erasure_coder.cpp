@@ -1,14 +1,19 @@
 #include "log/erasure_coder.hpp"
 
 #include <isa-l/erasure_code.h>
+#include <spdlog/spdlog.h>
+
 #include <bit>
 #include <cstring>
+
+#include "core/sample_coder.hpp"
 
 namespace tidelock {
 namespace {
 constexpr std::size_t kTableBytes = 32;  // For each coefficient.
 constexpr int kPadding = 0xA5;           // Zeros would look like a torn write.
 constexpr std::size_t kBlockBytes = 128 * kKiB;
+constexpr std::size_t kLeastPackedFrameBytes = 512;  // The shards of a smaller one are mostly trailers and rounding.
 
 using Bytes = std::vector<unsigned char>;
 using Rows = std::vector<unsigned char*>;
@@ -36,6 +41,43 @@ Buffer allocate(std::size_t size, Rows& rows) {
       size, [&](std::span<std::byte> bytes) { rows.push_back(reinterpret_cast<unsigned char*>(bytes.data())); });
 }
 
+struct PackedHeader {
+  std::uint32_t part_bytes = 0;
+  std::uint32_t checksum = 0;
+};
+constexpr std::size_t kLeastPartBytes = sizeof(PackedHeader::part_bytes);  // So the first shard has all of that.
+
+// The k parts, one after another. Nothing unless each would be shorter than a shard.
+std::optional<ByteView> pack(const Frames& whole, Round round, std::size_t k, std::size_t shard_bytes) {
+  thread_local std::vector<std::byte> scratch;
+  thread_local std::vector<std::byte> parts;
+  const std::size_t most_bytes = k * (shard_bytes - std::min<std::size_t>(shard_bytes, 8));
+  if (!whole.format.is_packed(whole.records, round - whole.first) || most_bytes <= sizeof(PackedHeader)) return {};
+  const ByteView frame = whole.at(round);
+  const auto packed = SampleCoder::best().pack_surely(frame, most_bytes - sizeof(PackedHeader), scratch);
+  if (!packed) return {};
+  const std::size_t part_bytes = std::max(kLeastPartBytes, (sizeof(PackedHeader) + packed->size() + k - 1) / k);
+  const PackedHeader header{static_cast<std::uint32_t>(part_bytes), whole.format.checksum_in(frame.data())};
+  parts.resize(std::max(parts.size(), k * shard_bytes));
+  std::byte* end = copy_bytes(*packed, copy_bytes(std::as_bytes(std::span(&header, 1)), parts.data()));
+  std::fill(end, parts.data() + k * part_bytes, std::byte{kPadding});
+  return std::span(parts).first(k * part_bytes);
+}
+
+// From the first k shards' records at that offset. Gives the checksum that the frame's record must have, or else 0.
+std::uint32_t unpack(const Buffers& shards, std::size_t offset, std::size_t shard_bytes, std::span<std::byte> frame) {
+  thread_local std::vector<std::byte> parts;
+  std::uint32_t part_bytes = 0;
+  std::memcpy(&part_bytes, shards[0].data() + offset, sizeof part_bytes);
+  if (part_bytes < kLeastPartBytes || part_bytes > shard_bytes) return 0;
+  parts.resize(std::max(parts.size(), shards.size() * shard_bytes));
+  std::byte* end = parts.data();
+  for (const Buffer& shard : shards) end = copy_bytes(shard.view().subspan(offset, part_bytes), end);
+  PackedHeader header;
+  std::memcpy(static_cast<void*>(&header), parts.data(), sizeof header);
+  return SampleCoder::best().unpack({parts.data() + sizeof header, end}, frame) ? header.checksum : 0;
+}
+
 }  // namespace
 
 ErasureCoder::ErasureCoder(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Code code) : code_(code) {
@@ -45,6 +87,12 @@ ErasureCoder::ErasureCoder(RunId run, LogId log, Epoch epoch, std::uint32_t fram
   matrix_.resize(code.n * code.k);
   gf_gen_cauchy1_matrix(matrix_.data(), code.n, code.k);
   parity_tables_ = tables_for(std::span(matrix_).subspan(code.k * code.k), code.k);
+}
+
+Frames ErasureCoder::make(Round first, ByteView frames, Round committed) const {
+  const RecordFormat& whole = format(kWhole);
+  const bool is_packed = !code_.is_mirror() && whole.frame_bytes() >= kLeastPackedFrameBytes;
+  return {first, whole, whole.make(first, frames, committed, is_packed)};
 }
 
 std::vector<Frames> ErasureCoder::encode(const Frames& whole) const {
@@ -60,11 +108,15 @@ std::vector<Frames> ErasureCoder::encode(const Frames& whole) const {
     end = std::min(first + block_rounds(whole.format), whole.end());
     Rows block = rows;
     for (unsigned char*& row : block) row += (first - whole.first) * stride;
+    std::vector<bool> is_packed;
     for (Round round = first; round < end; ++round) {
-      ByteView rest = whole.at(round);
+      const std::optional<ByteView> packed = pack(whole, round, code_.k, shard_bytes);
+      is_packed.push_back(packed.has_value());
+      ByteView rest = packed.value_or(whole.at(round));
+      const std::size_t part_bytes = packed ? packed->size() / code_.k : shard_bytes;
       for (std::size_t row = 0; row < code_.k; ++row) {
         unsigned char* record = block[row] + (round - first) * stride;
-        const std::size_t taken = std::min(shard_bytes, rest.size());
+        const std::size_t taken = std::min(part_bytes, rest.size());
         std::memcpy(record, rest.data(), taken);
         std::memset(record + taken, kPadding, stride - taken);
         rest = rest.subspan(taken);
@@ -74,7 +126,8 @@ std::vector<Frames> ErasureCoder::encode(const Frames& whole) const {
              (end - first) * stride);
     for (Round round = first; round < end; ++round) {
       const Round mark = whole.commit_mark(round);
-      for (unsigned char* row : block) shards[0].format.mark(as_bytes(row) + (round - first) * stride, round, mark);
+      for (unsigned char* row : block)
+        shards[0].format.mark(as_bytes(row) + (round - first) * stride, round, mark, is_packed[round - first]);
     }
     for (std::size_t row = 0; row < code_.n; ++row) shards[row].format.finish(as_bytes(block[row]), {first, end});
   }
@@ -113,7 +166,8 @@ Frames ErasureCoder::decode(const std::map<Shard, Frames>& shards, Shard wanted)
   const std::size_t stride = format(1).record_bytes();
   const auto finish = [&](std::byte* records, Round from, Round to) {
     for (Round i = from; i < to; ++i)
-      result.mark(records + i * result.record_bytes(), any.first + i, any.commit_mark(any.first + i));
+      result.mark(records + i * result.record_bytes(), any.first + i, any.commit_mark(any.first + i),
+                  any.format.is_packed(any.records, i));
     result.finish(records + from * result.record_bytes(), {any.first + from, any.first + to});
   };
 
@@ -128,19 +182,29 @@ Frames ErasureCoder::decode(const std::map<Shard, Frames>& shards, Shard wanted)
   if (wanted != kWhole) return finish(as_bytes(rows[0]), 0, count), Frames{any.first, result, parts[0]};
 
   const std::size_t shard_bytes = format(1).frame_bytes();
+  Round sound = count;
   const auto join = [&](std::span<std::byte> records) {
     for (Round from = 0, to = 0; from < count; from = to) {
       to = std::min(from + block_rounds(result), count);
+      std::vector<std::pair<Round, std::uint32_t>> checksums;
       for (Round i = from; i < to; ++i) {
-        for (std::size_t part = 0, at = 0; at < result.frame_bytes(); ++part, at += shard_bytes) {
-          std::memcpy(&records[i * result.record_bytes() + at], parts[part].data() + i * stride,
-                      std::min(shard_bytes, result.frame_bytes() - at));
+        const std::span frame = records.subspan(i * result.record_bytes(), result.frame_bytes());
+        if (any.format.is_packed(any.records, i)) {
+          checksums.emplace_back(i, unpack(parts, i * stride, shard_bytes, frame));
+          continue;
         }
+        for (std::size_t part = 0, at = 0; at < frame.size(); ++part, at += shard_bytes)
+          std::memcpy(&frame[at], parts[part].data() + i * stride, std::min(shard_bytes, frame.size() - at));
       }
       finish(records.data(), from, to);
+      for (const auto& [i, checksum] : checksums) {
+        if (result.checksum_in(&records[i * result.record_bytes()]) != checksum) sound = std::min(sound, i);
+      }
     }
   };
-  return {any.first, result, Buffer::build(count * result.record_bytes(), join)};
+  const Buffer records = Buffer::build(count * result.record_bytes(), join);
+  if (sound < count) spdlog::error("the shards of round {} are sound, but do not give its frame", any.first + sound);
+  return {any.first, result, result.slice(records, 0, sound)};
 }
 
 }  // namespace tidelock

@@ -2,6 +2,9 @@
 //
 // Each frame is coded by itself. So a shard's records have a fixed size and one for each round, like any others, and a
 // quiet feed has no part-filled stripe to wait for.
+//
+// A frame of samples is packed first. What is then spread is the size of its parts, the whole record's checksum and the
+// packed bytes, cut into k equal parts, each of which is padded to a shard's size. So all n shards end in a run.
 #pragma once
 
 #include <map>
@@ -14,6 +17,8 @@ class ErasureCoder {
   ErasureCoder(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Code code);
 
   const RecordFormat& format(Shard shard) const { return formats_.at(shard); }
+  // The head's records, which ask to be packed if that can pay.
+  Frames make(Round first, ByteView frames, Round committed) const;
 
   // By member of the ensemble.
   std::vector<Frames> encode(const Frames& whole) const;
@@ -21,6 +26,7 @@ class ErasureCoder {
     return shard == kWhole ? whole : encode(whole).at(shard - 1);
   }
   // The whole frames, or another shard, from k shards that begin at the same round, as far as the shortest goes.
+  // It ends before a packed frame that does not come out with its own checksum.
   Frames decode(const std::map<Shard, Frames>& shards, Shard wanted = kWhole) const;
 
  private:

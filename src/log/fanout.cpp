@@ -72,9 +72,13 @@ bool Fanout::backlog_is_full() const { return end_ - synced_end(slowest()) >= mo
 void Fanout::append(const Buffer& frames) {
   const Round first = std::exchange(end_, end_ + frames.size() / frame_bytes());
   const auto code = [coder = coder_, first, frames, committed = committed_] {
-    const RecordFormat& format = coder->format(kWhole);
-    const Frames whole{first, format, format.make(first, frames.view(), committed)};
-    return Coded{whole, coder->encode(whole)};
+    Coded batch{coder->make(first, frames.view(), committed)};
+    batch.shards = coder->encode(batch.whole);
+    for (Frames& shard : std::span(batch.shards).subspan(1)) {
+      const Slot slot = shard.format.least_slot(shard.records);
+      shard = {first, shard.format.narrowed(slot), shard.format.narrow(shard.records, slot)};
+    }
+    return batch;
   };
   access_.loop.do_or_share(frames.size(), code, life_.guard([this](Coded batch) { distribute(std::move(batch)); }));
   if (backlog_is_full()) ticker_.set_period(kBusyPeriod);

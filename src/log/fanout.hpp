@@ -52,7 +52,7 @@ class Fanout {
  private:
   struct Coded {
     Frames whole;
-    std::vector<Frames> shards;  // By member.
+    std::vector<Frames> shards;  // By member, and narrowed for all but the head.
   };
 
   void distribute(Coded batch);

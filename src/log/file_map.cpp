@@ -4,20 +4,22 @@ namespace tidelock {
 
 FileMap::FileMap(const ReplicaPlace& place, const RecordFormat& format, const LogTuning& tuning, const FileSizes& found)
     : place_(place),
-      record_bytes_(format.record_bytes()),
+      format_(format),
       records_per_file_(std::max<Round>(2, format.fit(tuning.file_bytes / (place.shard == kWhole ? 1 : place.k)))),
       records_per_write_(format.fit(tuning.write_bytes)) {
   // A power cut can bring back a deleted file. It must not hide the rest of one that it lies within.
-  for (const auto& [first, bytes] : found) {
-    const Round end = first + bytes / record_bytes_;
+  for (const auto& [first, file] : found) {
+    const std::size_t record_bytes = format.narrowed(file.slot).record_bytes();
+    const Round end = first + file.bytes / record_bytes;
     if (end >= kForever) continue;  // No log gets so far, and a RoundSet could not tell that those rounds are unsound.
-    if (bytes % record_bytes_ != 0) flagged_.insert(first);
+    if (file.bytes % record_bytes != 0) flagged_.insert(first);
     if (!files_.empty()) {
       Round& end_before = files_.rbegin()->second;
       if (first < end_before && end <= end_before) continue;
       end_before = std::min(end_before, first);
     }
     files_[first] = end;
+    names_[first] = file;
   }
 }
 
@@ -37,33 +39,56 @@ Rounds FileMap::file_from(Round round) const {
 }
 
 std::string FileMap::path(Rounds file) const {
-  return LogFileName{place_.log, place_.epoch, file.first, place_.shard, place_.k}.path(place_.run);
+  const FoundFile name = names_.contains(file.first) ? names_.at(file.first) : FoundFile{};
+  return LogFileName{place_.log, place_.epoch, file.first, place_.shard, place_.k, name.slot, name.after}.path(
+      place_.run);
 }
 
 FileSpan FileMap::locate(Rounds file, Rounds rounds) const {
   TL_ASSERT(rounds.first >= file.first);
-  return {path(file), (rounds.first - file.first) * record_bytes_, rounds.count() * record_bytes_};
+  const std::size_t record_bytes = format_.narrowed(slot_of(file)).record_bytes();
+  return {path(file), (rounds.first - file.first) * record_bytes, rounds.count() * record_bytes, slot_of(file)};
 }
 
 // A full file with a successor was synced before the successor was made.
 Rounds FileMap::doubtful_part(Rounds file) const {
+  if (!file.empty() && names_.contains(file.end) && names_.at(file.end).after == file.count()) return {};
   return looks_complete(file) && files_.contains(file.end) ? Rounds{} : last_write(file);
 }
 
-Rounds FileMap::make_room_for(Round round, const RoundSet& sound) {
+// One short of what start-up would trust on a successor's word, if that is there already.
+Round FileMap::end_of_room(Round first) const {
+  const auto next = names_.upper_bound(first);
+  if (next == names_.end()) return first + records_per_file_;
+  const bool is_vouched_for = next->second.after > 1 && next->first - first == next->second.after;
+  return std::min(next->first - (is_vouched_for ? 1 : 0), first + records_per_file_ - 1);
+}
+
+// A signal that keeps rising makes only a few short files, since each is an eighth wider.
+Slot FileMap::choose_slot(const Buffer& records, bool has_outgrown) const {
+  const Slot need = std::max(needed_, format_.least_slot(records));
+  const Slot slot = has_outgrown ? need + need / 32 * 4 : need;
+  return slot < format_.frame_bytes() ? slot : kFullSlot;
+}
+
+Rounds FileMap::make_room_for(Round round, const RoundSet& sound, const Buffer& records) {
   const auto next = files_.upper_bound(round);
-  Round first = round;
+  Round outgrown = 0;
   if (next != files_.begin()) {
     const Rounds before{std::prev(next)->first, std::prev(next)->second};
     if (before.contains(round)) return before;
     // A file does not grow past a tear, which would put it out of start-up's sight.
     const bool follows = round == before.end && sound.covers(last_write(before));
-    if (follows && before.count() < records_per_file_ - (next == files_.end() ? 0 : 1)) first = before.first;
+    if (follows && round < end_of_room(before.first)) {
+      if (before.empty() || format_.count_fitting(format_.slice(records, 0, 1), slot_of(before)) == 1)
+        return {before.first, end_of_room(before.first)};
+      outgrown = before.count();
+    }
   }
-  files_.try_emplace(first, first);
-  if (next == files_.end()) return {first, first + records_per_file_};
-  // One short of full, since start-up trusts a full file that has a successor, and this one's is there already.
-  return {first, std::min(next->first, first + records_per_file_ - 1)};
+  files_.emplace(round, round);
+  names_.try_emplace(round, 0, choose_slot(records, outgrown > 0), outgrown > 1 ? outgrown : 0);
+  needed_ = 0;
+  return {round, end_of_room(round)};
 }
 
 std::optional<Rounds> FileMap::tear_hidden_by(Round round, const RoundSet& sound) const {
@@ -78,6 +103,7 @@ void FileMap::note_written(Rounds file, Round end) { files_[file.first] = std::m
 
 void FileMap::forget(Rounds file) {
   files_.erase(file.first);
+  names_.erase(file.first);
   flagged_.erase(file.first);
 }
 

@@ -2,6 +2,9 @@
 //
 // Start-up cannot read everything, so files are laid out to keep a torn write within its sight: a tear is always in a
 // file's last write, and a full file that has a successor has none.
+//
+// A file of packed shards has the slot that the file before it needed. A record that does not fit begins the next file,
+// whose name says that the short one has no tear.
 #pragma once
 
 #include <map>
@@ -23,12 +26,20 @@ struct ReplicaPlace {
   RecordFormat format() const { return {run, log, epoch, Code{k}.shard_bytes(shard, frame_bytes), shard}; }
 };
 
-using FileSizes = std::map<Round, std::uint64_t>;  // By first round.
+struct FoundFile {
+  FoundFile(std::uint64_t bytes = 0, Slot slot = kFullSlot, Round after = 0) : bytes(bytes), slot(slot), after(after) {}
+
+  std::uint64_t bytes;
+  Slot slot;  // These two are as in its name.
+  Round after;
+};
+using FileSizes = std::map<Round, FoundFile>;  // By first round.
 
 struct FileSpan {
   std::string path;
   std::uint64_t offset = 0;
   std::size_t size = 0;
+  Slot slot = kFullSlot;
 };
 
 // A file is given as the rounds that it has.
@@ -48,8 +59,10 @@ class FileMap {
   // What a crash may have torn, and so all that start-up has to read of the file.
   Rounds doubtful_part(Rounds file) const;
 
-  // The file that `round` is to be written to, with the end that it may grow to.
-  Rounds make_room_for(Round round, const RoundSet& sound);
+  // The file that `round` is to be written to, with the end that it may grow to. `records` begin with that round.
+  Rounds make_room_for(Round round, const RoundSet& sound, const Buffer& records);
+  Slot slot_of(Rounds file) const { return names_.contains(file.first) ? names_.at(file.first).slot : kFullSlot; }
+  void note_need(Slot slot) { needed_ = std::max(needed_, slot); }  // Of what is being written.
   // A full file whose end is torn, and that start-up would trust if `round` were written. It must be flagged first.
   std::optional<Rounds> tear_hidden_by(Round round, const RoundSet& sound) const;
 
@@ -62,11 +75,16 @@ class FileMap {
   Rounds last_write(Rounds file) const { return {file.end - std::min(file.count(), records_per_write_), file.end}; }
   bool looks_complete(Rounds file) const { return file.count() >= records_per_file_ && !flagged_.contains(file.first); }
 
+  Round end_of_room(Round first) const;
+  Slot choose_slot(const Buffer& records, bool has_outgrown) const;
+
   ReplicaPlace place_;
-  std::size_t record_bytes_;
+  RecordFormat format_;
   Round records_per_file_;
   Round records_per_write_;
-  std::map<Round, Round> files_;  // First round to end. They never overlap.
+  std::map<Round, Round> files_;      // First round to end. They never overlap.
+  std::map<Round, FoundFile> names_;  // Of those files. Their sizes are not kept up.
+  Slot needed_ = 0;                   // Since the last file was begun.
   std::set<Round> flagged_;
 };
 

@@ -43,9 +43,12 @@ class Follower {
     well_formed(batch.epoch == epoch() && batch.first <= received_, "records out of order");
     if (std::exchange(probe_, batch.probe) != probe_) answer();
     witness_.raise(replica_.place().log, batch.witness);
-    const Round end = batch.first + replica_.format().count(message.body);
+    const RecordFormat& format = replica_.format();
+    const Round count = format.narrowed(batch.slot).count(message.body);
+    well_formed(count <= format.fit(2 * kMaxMessageBytes), "too many records");
+    const Round end = batch.first + count;
     if (end <= received_) return;  // The head repeats itself on a new connection.
-    replica_.store(received_, replica_.format().slice(message.body, received_ - batch.first));
+    replica_.store(received_, format.slice(format.widen(message.body, batch.slot), received_ - batch.first));
     received_ = end;
   }
 

@@ -23,7 +23,7 @@ void MemberLink::send_records(const Frames& batch) {
   sent_end_ = unsynced_.emplace_back(batch).end();
   if (unsynced_.size() == 1) heard_at_ = access_.loop.now();
   if (connection_) {
-    replicate(batch.first, {batch.records});
+    replicate(batch.first, {batch.records}, static_cast<Slot>(batch.format.frame_bytes()));
   } else if (unsynced_.size() == 1) {
     connect();
   }
@@ -65,13 +65,15 @@ void MemberLink::connect() {
     ticker_.set_period(kRedialPeriod);
     connection_.reset();
   };
-  for (const Frames& batch : unsynced_) replicate(batch.first, {batch.records});
+  for (const Frames& batch : unsynced_)
+    replicate(batch.first, {batch.records}, static_cast<Slot>(batch.format.frame_bytes()));
   if (unsynced_.empty()) replicate(sent_end_, {});
 }
 
-void MemberLink::replicate(Round first, Buffers records) {
+void MemberLink::replicate(Round first, Buffers records, Slot slot) {
   Replicate message = opening_;
   message.first = first;
+  message.slot = slot;
   send(*connection_, message, std::move(records));
 }
 

@@ -31,7 +31,7 @@ class MemberLink {
     return !unsynced_.empty() || answer_.probe < opening_.probe || answer_.witnessed < opening_.witness;
   }
   void tick();
-  void replicate(Round first, Buffers records);
+  void replicate(Round first, Buffers records, Slot slot = kFullSlot);
   void receive(const Message& message);
 
   LogAccess access_;

@@ -75,7 +75,8 @@ struct Replicate {
   std::uint64_t probe = 0;  // The member repeats it, to show that it still follows this head.
   Incarnation to = 0;
   Round witness = 0;  // The member notes on its disk that rounds below this may be acknowledged though some lack them.
-  TL_FIELDS(run, to, log, epoch, first, probe, witness)
+  std::uint32_t slot = 0;  // To which the records are narrowed, if they are; see log/record.hpp.
+  TL_FIELDS(run, to, log, epoch, first, probe, witness, slot)
 };
 
 // That member to the head.

@@ -12,6 +12,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint32_t kPackedBit = 1U << 31;  // Of the mark.
 
 std::uint32_t load_word(const std::byte* from) {
   std::uint32_t word = 0;
@@ -46,23 +47,23 @@ Buffer RecordFormat::slice(const Buffer& records, Round skip, Round count) const
   return records.slice(skip * record_bytes(), std::min(count, this->count(records) - skip) * record_bytes());
 }
 
-Buffer RecordFormat::make(Round first, ByteView frames, Round committed) const {
+Buffer RecordFormat::make(Round first, ByteView frames, Round committed, bool is_packed) const {
   const Round count = frames.size() / frame_bytes_;
-  TL_ASSERT(committed <= first && first + count - committed <= UINT32_MAX);
+  TL_ASSERT(committed <= first && first + count - committed <= kPackedBit);
   return Buffer::build(count * record_bytes(), [&](std::span<std::byte> records) {
     for (Round from = 0; from < count; from += kGroup) {
       const Round to = std::min(from + kGroup, count);
       for (Round i = from; i < to; ++i) {
         std::memcpy(&records[i * record_bytes()], &frames[i * frame_bytes_], frame_bytes_);
-        mark(&records[i * record_bytes()], first + i, committed);
+        mark(&records[i * record_bytes()], first + i, committed, is_packed);
       }
       finish(&records[from * record_bytes()], {first + from, first + to});
     }
   });
 }
 
-void RecordFormat::mark(std::byte* record, Round round, Round commit_mark) const {
-  store_word(record + frame_bytes_, static_cast<std::uint32_t>(round - commit_mark));
+void RecordFormat::mark(std::byte* record, Round round, Round commit_mark, bool is_packed) const {
+  store_word(record + frame_bytes_, static_cast<std::uint32_t>(round - commit_mark) | (is_packed ? kPackedBit : 0));
 }
 
 void RecordFormat::finish(std::byte* records, Rounds rounds) const {
@@ -79,8 +80,14 @@ ByteView RecordFormat::frame(const Buffer& records, Round index) const {
 }
 
 Round RecordFormat::commit_mark(Round first, const Buffer& records, Round index) const {
-  return first + index - load_word(frame(records, index).data() + frame_bytes_);
+  return first + index - (load_word(frame(records, index).data() + frame_bytes_) & ~kPackedBit);
 }
+
+bool RecordFormat::is_packed(const Buffer& records, Round index) const {
+  return (load_word(frame(records, index).data() + frame_bytes_) & kPackedBit) != 0;
+}
+
+std::uint32_t RecordFormat::checksum_in(const std::byte* record) const { return load_word(record + frame_bytes_ + 4); }
 
 bool RecordFormat::is_sound(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
@@ -100,9 +107,10 @@ bool RecordFormat::mark_is_one_bit_off(Round round, const std::byte* record) con
 // Rubbish has no plausible commit mark. Zeros take the record's first word, or its last, or at least two in a row.
 bool RecordFormat::may_be_torn(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
-  if (load_word(record + frame_bytes_) > std::min(first + index, 2 * kLogWindowBytes / frame_bytes_ + 2)) {
-    return !mark_is_one_bit_off(first + index, record);
-  }
+  const std::uint32_t mark = load_word(record + frame_bytes_);
+  const Round most = std::min(first + index, 2 * kLogWindowBytes / frame_bytes_ + 2);
+  if (mark > most && mark_is_one_bit_off(first + index, record)) return false;
+  if ((mark & ~kPackedBit) > most) return true;
   bool after_zero = true;
   for (std::size_t at = 0; at < record_bytes(); at += 4) {
     const bool zero = load_word(record + at) == 0;
@@ -121,6 +129,61 @@ Buffer RecordFormat::sound_prefix(Round first, const Buffer& records) const {
     }
   }
   return slice(records, 0, all);
+}
+
+RecordFormat RecordFormat::narrowed(Slot slot) const {
+  RecordFormat format = *this;
+  if (slot != kFullSlot) format.frame_bytes_ = std::min<std::size_t>(slot, frame_bytes_);
+  return format;
+}
+
+bool RecordFormat::fits(const Buffer& records, Round index, std::size_t slot) const {
+  const std::byte* end = frame(records, index).data() + slot;
+  return slot == frame_bytes_ || (is_packed(records, index) && std::memcmp(end - 1, end, frame_bytes_ - slot) == 0);
+}
+
+Slot RecordFormat::least_slot(const Buffer& records) const {
+  std::size_t slot = 4;
+  for (Round i = 0, all = count(records); i < all && slot < frame_bytes_; ++i) {
+    if (fits(records, i, slot)) continue;
+    const ByteView bytes = frame(records, i);
+    const auto other = std::find_if(bytes.rbegin(), bytes.rend(), [&](std::byte each) { return each != bytes.back(); });
+    slot = is_packed(records, i) ? (bytes.rend() - other + 4) / 4 * 4 : frame_bytes_;
+  }
+  return static_cast<Slot>(slot);
+}
+
+Round RecordFormat::count_fitting(const Buffer& records, Slot slot) const {
+  const std::size_t kept = narrowed(slot).frame_bytes_;
+  const Round all = count(records);
+  Round fitting = kept == frame_bytes_ ? all : 0;
+  while (fitting < all && fits(records, fitting, kept)) ++fitting;
+  return fitting;
+}
+
+Buffer RecordFormat::narrow(const Buffer& records, Slot slot) const {
+  const std::size_t kept = narrowed(slot).frame_bytes_;
+  if (kept == frame_bytes_) return records;
+  return Buffer::build(count(records) * (kept + kTrailerBytes), [&](std::span<std::byte> to) {
+    const std::byte* from = records.data();
+    for (std::size_t at = 0; at < to.size(); at += kept + kTrailerBytes, from += record_bytes()) {
+      std::memcpy(&to[at], from, kept);
+      std::memcpy(&to[at + kept], from + frame_bytes_, kTrailerBytes);
+    }
+  });
+}
+
+Buffer RecordFormat::widen(const Buffer& narrowed_records, Slot slot) const {
+  const std::size_t kept = narrowed(slot).frame_bytes_;
+  if (kept == frame_bytes_) return narrowed_records;
+  return Buffer::build(narrowed(slot).count(narrowed_records) * record_bytes(), [&](std::span<std::byte> to) {
+    const std::byte* from = narrowed_records.data();
+    for (std::size_t at = 0; at < to.size(); at += record_bytes(), from += kept + kTrailerBytes) {
+      std::memcpy(&to[at], from, kept);
+      std::fill_n(&to[at + kept], frame_bytes_ - kept, from[kept - 1]);
+      std::memcpy(&to[at + frame_bytes_], from + kept, kTrailerBytes);
+    }
+  });
 }
 
 }  // namespace tidelock

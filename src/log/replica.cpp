@@ -51,8 +51,8 @@ void Replica::doubt(Rounds rounds, const Task& then) {
 // The rounds must all be in one file.
 void Replica::read_file(Rounds rounds, Source source, std::function<void(const Checked&)> done) {
   const FileSpan span = files_.locate(files_.file_from(rounds.first), rounds);
-  auto check = life_.guard(
-      [this, first = rounds.first, done = std::move(done)](const Buffer& records) { verify(first, records, done); });
+  auto check = life_.guard([this, first = rounds.first, slot = span.slot, done = std::move(done)](
+                               const Buffer& stored) { verify(first, format_.widen(stored, slot), done); });
   if (source == Source::medium) return disk_.read_afresh(span.path, span.offset, span.size, std::move(check));
   disk_.read(span.path, span.offset, span.size, std::move(check));
 }
@@ -119,7 +119,8 @@ void Replica::read_unverified(Rounds wanted, std::function<void(Buffer)> done) {
   const Rounds rounds = readable(wanted);
   if (rounds.empty() || !loaded()) return read(wanted, std::move(done));
   const FileSpan span = files_.locate(files_.file_from(rounds.first), rounds);
-  const auto pass_on = [this, rounds, done = std::move(done)](const Buffer& records) {
+  const auto pass_on = [this, rounds, slot = span.slot, done = std::move(done)](const Buffer& stored) {
+    const Buffer records = format_.widen(stored, slot);
     if (format_.count(records) == rounds.count()) return done(records);
     verify(rounds.first, records, [this, rounds, done](const Checked& read) { done(note_damage(rounds, read)); });
   };
@@ -177,7 +178,7 @@ void Replica::note_size(const KeptFile& file, std::uint64_t size) {
   // With what has been written to it since it was listed.
   const Rounds whole = files_.file_from(file.rounds.first);
   distrust(whole.contains(file.rounds.first) ? whole : file.rounds,
-           {file.rounds.first, file.rounds.first + size / format_.record_bytes()});
+           {file.rounds.first, file.rounds.first + size / (file.expected.size / file.rounds.count())});
 }
 
 void Replica::check_written_files() {
@@ -223,8 +224,17 @@ void Replica::write_next() {
   const Round first = queue_.front().first;
   if (const auto torn = files_.tear_hidden_by(first, durable_)) return flag(*torn);
 
-  const Rounds file = files_.make_room_for(first, durable_);
-  const Buffers parts = dequeue({first, std::min(file.end, first + files_.records_per_write())});
+  const Rounds file = files_.make_room_for(first, durable_, queue_.front().records);
+  const Buffers parts = dequeue({first, std::min(file.end, first + files_.records_per_write())}, files_.slot_of(file));
+  if (parts.empty()) {
+    // The file was made for this very record, so its name has been changed. The round stays lacking here.
+    spdlog::error("{} has no room for round {}; delete it", files_.path(file), first);
+    dequeue({first, first + 1}, kFullSlot);
+    return loop_.post(life_.guard([this] {
+      write_next();
+      on_change_();
+    }));
+  }
   const Rounds rounds{first, first + Buffer::total_size(parts) / format_.record_bytes()};
   const FileSpan span = files_.locate(file, rounds);
   writing_ = file.first;
@@ -233,8 +243,13 @@ void Replica::write_next() {
   if (place().shard == kWhole) return disk_.write(span.path, span.offset, parts, std::move(done));
   // A shard's readers are served from the head's memory. Zeros after it look like a torn write, and start-up would have
   // to read a full file that ended so.
-  const std::size_t slack = rounds.end < file.end ? format_.record_bytes() : 0;
-  disk_.write_uncached(span.path, span.offset, parts, slack, std::move(done));
+  const std::size_t slack = rounds.end < file.end ? format_.narrowed(span.slot).record_bytes() : 0;
+  Buffers stored;
+  for (const Buffer& part : parts) {
+    files_.note_need(format_.least_slot(part));
+    stored.push_back(format_.narrow(part, span.slot));
+  }
+  disk_.write_uncached(span.path, span.offset, std::move(stored), slack, std::move(done));
 }
 
 void Replica::flag(Rounds file) {
@@ -248,12 +263,14 @@ void Replica::flag(Rounds file) {
   }));
 }
 
-// As many of these rounds as stand in order at the front of the queue.
-Buffers Replica::dequeue(Rounds rounds) {
+// As many of these rounds as stand in order at the front of the queue, and fit that slot.
+Buffers Replica::dequeue(Rounds rounds, Slot slot) {
   Buffers parts;
   while (!queue_.empty() && queue_.front().first == rounds.first && !rounds.empty()) {
     Frames& batch = queue_.front();
-    const Round count = format_.count(parts.emplace_back(format_.slice(batch.records, 0, rounds.count())));
+    const Round count = format_.count_fitting(format_.slice(batch.records, 0, rounds.count()), slot);
+    if (count == 0) break;
+    parts.push_back(format_.slice(batch.records, 0, count));
     rounds.first += count;
     batch = {rounds.first, format_, format_.slice(batch.records, count)};
     if (batch.records.empty()) queue_.pop_front();

@@ -88,7 +88,7 @@ class Replica {
   void distrust(Rounds file, Rounds sound);
   void write_next();
   void flag(Rounds file);
-  Buffers dequeue(Rounds rounds);
+  Buffers dequeue(Rounds rounds, Slot slot);
   bool finish_write(DiskResult result);
   void wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult result);
 

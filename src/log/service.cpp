@@ -39,7 +39,13 @@ LogService::LogService(LogHost host)
     if (!name || name->log >= directory.logs.size() || contradicts(*name, directory.logs[name->log])) continue;
     FoundCopy& copy = found[name->log][{name->epoch, name->shard}];
     copy.k = name->k;
-    copy.files[name->first] = file.size;
+    // A power cut can bring back a deleted file, beside one with another slot that was made in its place.
+    const std::uint32_t frame_bytes = directory.logs[name->log].frame_bytes;
+    const auto [kept, is_new] = copy.files.try_emplace(name->first);
+    LogFileName rival = *name;
+    rival.slot = kept->second.slot;
+    if (is_new || name->count(file.size, frame_bytes) > rival.count(kept->second.bytes, frame_bytes))
+      kept->second = {file.size, name->slot, name->after};
   }
   for (const auto& [log, epochs] : found) logs_.try_emplace(log, host_, witness_, log, epochs);
   follow_directory();

@@ -31,7 +31,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Round first = draw.number() % kForever;
   std::string frames = draw.ConsumeRandomLengthString();
   frames.resize(draw.below(6) * frame_bytes, 'x');
-  const Frames whole{first, coder.format(kWhole), coder.format(kWhole).make(first, Buffer(frames).view(), first)};
+  const Frames whole = coder.make(first, Buffer(frames).view(), first);
   std::vector<Frames> shards = coder.encode(whole);
   TL_ASSERT(shards.size() == code.n);
   if (code.is_mirror()) return 0;
@@ -42,10 +42,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     std::size_t member = draw.below(code.n);
     while (given.contains(code.shard_of(member))) member = (member + 1) % code.n;
     Frames& shard = shards[member];
+    const Slot slot = shard.format.least_slot(shard.records);
+    TL_ASSERT(shard.format.widen(shard.format.narrow(shard.records, slot), slot) == shard.records);
     if (draw.below(4) == 3) shard.records = shard.format.sound_prefix(first, damage(shard.records, draw));
     end = std::min(end, shard.end());
     given.emplace(code.shard_of(member), shard);
   }
-  TL_ASSERT(coder.decode(given).records == whole.format.slice(whole.records, 0, end - first));
+  const Frames decoded = coder.decode(given);
+  TL_ASSERT(decoded.end() == end && decoded.format.sound_prefix(first, decoded.records) == decoded.records);
+  for (Round round = first; round < end; ++round) {
+    TL_ASSERT(std::ranges::equal(decoded.at(round), whole.at(round)));
+    TL_ASSERT(decoded.commit_mark(round) == whole.commit_mark(round));
+  }
+  if (frame_bytes < 512) TL_ASSERT(decoded.records == whole.format.slice(whole.records, 0, end - first));
   return 0;
 }

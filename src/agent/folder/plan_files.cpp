@@ -151,8 +151,7 @@ void PlanFiles::note_seen_ends(Plan& version) const {
     const bool is_successor = log.tail.successor && name->epoch == log.tail.successor->epoch;
     if (name->epoch != log.tail.epoch && !is_successor) continue;
     Round& seen_end = is_successor ? log.tail.successor->seen_end : log.tail.seen_end;
-    const ReplicaPlace place{version.run, name->log, name->epoch, log.frame_bytes, name->shard, name->k};
-    if (const Round count = file.size / place.format().record_bytes(); count > 0)
+    if (const Round count = name->count(file.size, log.frame_bytes); count > 0)
       seen_end = std::max(seen_end, std::min(name->first + count, kForever));
   }
 }

@@ -271,7 +271,9 @@ std::vector<fs::path> unlisted_files(const fs::path& folder, const archive::Mani
     for (std::uint64_t index = 0; index < series.pieces(); ++index) {
       const std::string piece = piece_path(path, series.piece(index).first);
       listed.insert(hashes_path(piece));
-      if (series.stored) listed.insert(piece);
+      const bool is_packed =
+          manifest.has_packed_pieces && path.starts_with("inputs/") && exists(folder / packed_path(piece));
+      if (series.stored) listed.insert(is_packed ? packed_path(piece) : piece);
     }
   }
   std::vector<fs::path> found;

@@ -23,7 +23,10 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     for (const fs::path& path : entries_of(dir / plan.machines[machine].name / LogFileName::folder(run_))) {
       const auto name = LogFileName::parse(path.filename());
-      if (name && name->log == log) files_[{name->epoch, name->shard, machine}][name->first] = path;
+      if (!name || name->log != log) continue;
+      File& file = files_[{name->epoch, name->shard, machine}][name->first];
+      const Round count = name->count(size_of(path), layout_.frame_bytes);
+      if (count >= file.count) file = {path, name->slot, count};
     }
   }
   end_ = std::max(layout_.tail.first, layout_.trimmed);
@@ -99,9 +102,9 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines, std::
       const auto [epoch, shard, machine] = place->first;
       if (epoch != segment.epoch || shard > segment.code.n) break;
       RoundSet has;
-      for (const auto& [first, path] : place->second) {
-        const std::uint64_t bytes = size_of(path);
-        const Rounds rounds{first, first + bytes / codes.format(shard).record_bytes()};
+      for (const auto& [first, file] : place->second) {
+        const std::uint64_t bytes = size_of(file.path);
+        const Rounds rounds{first, first + bytes / codes.format(shard).narrowed(file.slot).record_bytes()};
         const bool by_its_ends = bytes > budget_bytes;
         budget_bytes -= std::min(bytes, budget_bytes);
         copies.are_checked &= !by_its_ends;
@@ -197,8 +200,8 @@ Round StoredLog::commit_mark_on(const Holder& member) const {
   if (files == files_.end()) return 0;
   const RecordFormat& format = tail_coder_.format(member.shard);
   for (auto file = files->second.rbegin(); file != files->second.rend(); ++file) {
-    const auto& [first, path] = *file;
-    for (Round round = first + size_of(path) / format.record_bytes(); round-- > first;) {
+    const auto& [first, found] = *file;
+    for (Round round = first + size_of(found.path) / format.narrowed(found.slot).record_bytes(); round-- > first;) {
       const Buffer record = format.sound_prefix(round, records_on(member, {round, round + 1}));
       if (!record.empty()) return format.commit_mark(round, record, 0);
     }
@@ -209,10 +212,11 @@ Round StoredLog::commit_mark_on(const Holder& member) const {
 Buffer StoredLog::read_unchecked(const Place& place, const RecordFormat& format, Rounds wanted) const {
   const auto files = files_.find(place);
   if (files == files_.end() || files->second.begin()->first > wanted.first) return {};
-  const auto& [first, path] = *std::prev(files->second.upper_bound(wanted.first));
+  const auto& [first, file] = *std::prev(files->second.upper_bound(wanted.first));
   const Round count = std::min(wanted.count(), format.fit(kLogBatchBytes));
-  return format.slice(
-      read_if_possible(path, (wanted.first - first) * format.record_bytes(), count * format.record_bytes()), 0);
+  const std::size_t record_bytes = format.narrowed(file.slot).record_bytes();
+  const Buffer stored = read_if_possible(file.path, (wanted.first - first) * record_bytes, count * record_bytes);
+  return format.slice(format.widen(stored, file.slot), 0);
 }
 
 Buffer StoredLog::records_on(const Holder& member, Rounds wanted) const {
@@ -236,7 +240,9 @@ std::optional<Frames> StoredLog::decode(const Segment& segment, Rounds wanted) c
     if (frames.records.empty()) continue;
     if (shard == kWhole) return frames;
     shards.emplace(shard, frames);
-    if (shards.size() == segment.code.k) return codes.decode(shards);
+    if (shards.size() < segment.code.k) continue;
+    const Frames decoded = codes.decode(shards);
+    return decoded.records.empty() ? std::nullopt : std::optional(decoded);
   }
   return std::nullopt;
 }

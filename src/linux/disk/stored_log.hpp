@@ -35,7 +35,12 @@ class StoredLog {
   Copies count_copies(Round end, std::size_t machines, std::uint64_t& budget_bytes) const;
 
  private:
-  using Files = std::map<Round, std::filesystem::path>;  // By first round.
+  struct File {
+    std::filesystem::path path;
+    Slot slot = kFullSlot;
+    Round count = 0;
+  };
+  using Files = std::map<Round, File>;  // By first round.
   using Place = std::tuple<Epoch, Shard, MachineId>;
 
   ErasureCoder coder(const Segment& segment) const {

@@ -267,8 +267,8 @@ class Archives(Case):
 
     def test_another_format_is_refused(self):
         archive = self.copy()
-        rewrite_manifest(archive, lambda manifest: manifest.update(format=3), self.key)
-        self.assert_one_line(attempt("audit", archive), 2, "format 3")
+        rewrite_manifest(archive, lambda manifest: manifest.update(format=4), self.key)
+        self.assert_one_line(attempt("audit", archive), 2, "format 4")
 
     def test_an_import_into_a_new_folder_gives_the_run_back(self):
         tidelock("import", self.archive, "--dir", self.scratch / "new")
