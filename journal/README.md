@@ -68,6 +68,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Quiet, deep links, and a few watchers](frames/quiet-deep-links.md), and [on real machines](frames/deep-links-on-real-machines.md), after [shallow ones](frames/shallow-links-on-real-machines.md)
 - [Faults on real machines](frames/faults-on-real-machines.md)
 - [The whole array](frames/the-whole-array.md)
+- [Packing samples](frames/packing-samples.md)
 - [One host, after the crew, the fixed cuts and the policy](frames/one-host-after-the-crew.md)
 - [The whole array on one host](frames/the-array-on-one-host.md)
 - [Catching up, and a machine's cost among many](frames/catching-up-and-growth.md)

@@ -21,6 +21,13 @@ FileMap::FileMap(const ReplicaPlace& place, const RecordFormat& format, const Lo
     files_[first] = end;
     names_[first] = file;
   }
+  for (const auto& [first, end] : files_) saved_bytes_ += saved_in(first);
+}
+
+std::uint64_t FileMap::saved_in(Round first) const {
+  if (!files_.contains(first)) return 0;
+  const Rounds file{first, files_.at(first)};
+  return file.count() * (format_.record_bytes() - format_.narrowed(slot_of(file)).record_bytes());
 }
 
 std::vector<Rounds> FileMap::files_with(Rounds rounds) const {
@@ -99,9 +106,14 @@ std::optional<Rounds> FileMap::tear_hidden_by(Round round, const RoundSet& sound
   return before;
 }
 
-void FileMap::note_written(Rounds file, Round end) { files_[file.first] = std::max(files_[file.first], end); }
+void FileMap::note_written(Rounds file, Round end) {
+  saved_bytes_ -= saved_in(file.first);
+  files_[file.first] = std::max(files_[file.first], end);
+  saved_bytes_ += saved_in(file.first);
+}
 
 void FileMap::forget(Rounds file) {
+  saved_bytes_ -= saved_in(file.first);
   files_.erase(file.first);
   names_.erase(file.first);
   flagged_.erase(file.first);

@@ -53,6 +53,7 @@ class FileMap {
   // The file that has `round`, or else the next, or else an empty one at kForever.
   Rounds file_from(Round round) const;
   Round end() const { return files_.empty() ? 0 : files_.rbegin()->second; }
+  std::uint64_t saved_bytes() const { return saved_bytes_; }  // Against full slots.
   std::string path(Rounds file) const;
   const ReplicaPlace& place() const { return place_; }
   FileSpan locate(Rounds file, Rounds rounds) const;
@@ -75,6 +76,7 @@ class FileMap {
   Rounds last_write(Rounds file) const { return {file.end - std::min(file.count(), records_per_write_), file.end}; }
   bool looks_complete(Rounds file) const { return file.count() >= records_per_file_ && !flagged_.contains(file.first); }
 
+  std::uint64_t saved_in(Round first) const;
   Round end_of_room(Round first) const;
   Slot choose_slot(const Buffer& records, bool has_outgrown) const;
 
@@ -84,7 +86,8 @@ class FileMap {
   Round records_per_write_;
   std::map<Round, Round> files_;      // First round to end. They never overlap.
   std::map<Round, FoundFile> names_;  // Of those files. Their sizes are not kept up.
-  Slot needed_ = 0;                   // Since the last file was begun.
+  std::uint64_t saved_bytes_ = 0;
+  Slot needed_ = 0;  // Since the last file was begun.
   std::set<Round> flagged_;
 };
 

@@ -282,6 +282,7 @@ Holding HeldLog::holding() const {
     holding.successor_first = next->first();
   const std::optional<std::size_t> member = membership();
   for (const auto& [id, replica] : replicas_) {
+    holding.saved_bytes += replica.saved_bytes();
     if (!replica.loaded()) continue;
     const bool has_remains =
         std::ranges::any_of(layout().lost.runs(), [&copy = replica](Rounds lost) { return copy.has_files(lost); });

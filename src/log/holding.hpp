@@ -35,8 +35,10 @@ struct Holding {
   Round overdue_end = 0;  // From the head: it committed all below this a second ago, so every member should say so.
   Round witnessed = 0;    // See log/witness.hpp.
   std::uint32_t sender_trip_ms = 0;  // From the head: the longest round trip lately of a writer that is no source.
+  std::uint64_t saved_bytes = 0;     // By packing. The rounds that take the place of those may need that room.
   TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from, fence_saved, has_writers,
-            laggard, has_gone_on, successor_first, flagged, senders, overdue_end, witnessed, sender_trip_ms)
+            laggard, has_gone_on, successor_first, flagged, senders, overdue_end, witnessed, sender_trip_ms,
+            saved_bytes)
 
   const EpochCopy* find(Epoch epoch, Shard shard) const {
     const auto key = [](const EpochCopy& copy) { return std::pair(copy.epoch, copy.shard); };

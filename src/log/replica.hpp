@@ -29,6 +29,7 @@ class Replica {
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool has_files(Rounds with = {0, kForever}) const { return !files_.files_with(with).empty(); }
   Round files_end() const { return files_.end(); }
+  std::uint64_t saved_bytes() const { return files_.saved_bytes(); }
   bool disk_full() const { return disk_full_ || (held_ && held_for_room_ && !queue_.empty()); }
   const RoundSet& durable() const { return durable_; }
   // Records that were written whole, and have been damaged since; or that cannot be read.

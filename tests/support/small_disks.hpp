@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/sim_source.hpp"
+#include "support/samples.hpp"
 #include "support/small_run.hpp"
 
 namespace tidelock::sim {
@@ -10,9 +11,14 @@ struct SmallDisks : SmallRun {
   static constexpr std::size_t kFrame = 16 * kKiB;
   static constexpr Round kPerMiB = kMiB / kFrame;
 
+  static Buffer unpackable_frame() {
+    static const Buffer kOnly(std::string(kFrameBytes, 'x') + widened_samples(kFrame - kFrameBytes, 8));
+    return kOnly;
+  }
+
   void add(std::string_view racks, std::uint64_t mib) {
     cluster.workload().run_source = [](const SourceJob&, SimSource& source) {
-      source.print([] { return Buffer(std::string(kFrame, 'x')); });
+      source.print([] { return unpackable_frame(); });
     };
     for (const char rack : racks) {
       cluster.add_machines(1, {.cores = 4, .log_tuning = {.file_bytes = kMiB, .write_bytes = kMiB}, .rack = {rack}});
@@ -46,7 +52,7 @@ output = [{{ name = "out", from = "sum", frame = 256 }}])",
     auto& feeder = process.emplace<FeedClient>(view, kFeed, 0, kMiB);
     feeder.on_acked = [](const Acked&) {};
     process.emplace<Ticker>(process.loop(), 10ms, [&feeder, rounds]() mutable {
-      for (; rounds > 0 && feeder.room() > 0; --rounds) feeder.push(Buffer(std::string(kFrame, 'x')));
+      for (; rounds > 0 && feeder.room() > 0; --rounds) feeder.push(unpackable_frame());
     });
   }
   Status status_of(RunId run) { return cluster.ask({.run = run}, 10s).value(); }

@@ -12,6 +12,7 @@ class RunReports {
   RunReports(const FailureDetector& detector, const ClusterRecord& cluster, RunId run)
       : detector_(detector), cluster_(cluster), run_(run) {}
 
+  RunReports of(RunId run) const { return {detector_, cluster_, run}; }
   const ClusterRecord& cluster() const { return cluster_; }
   std::size_t alive() const { return detector_.alive(); }
   std::size_t workers() const { return detector_.workers(); }
@@ -85,6 +86,12 @@ class RunReports {
   bool all_plans_taken_in() const;  // From the disks of all the machines that are up.
   // Whether no disk that could have something of the run is away.
   bool none_missing() const;
+
+  // What packing has saved of that log there. It is not free for others, since the next samples may not shrink.
+  std::uint64_t saved_bytes(MachineId id, LogId log) const {
+    const Holding* held = latest(id) == nullptr ? nullptr : latest(id)->holding(log);
+    return held == nullptr ? 0 : held->saved_bytes;
+  }
 
   // Both from its current report, and null if that has none.
   const Holding* holding(MachineId id, LogId log) const {

@@ -86,7 +86,11 @@ void Admission::add_log(Demand& demand, const Recording& recording, LogId log, C
   if (!has_rounds || !recording.plan->has_started()) return;
   const LogLayout& layout = recording.plan->logs[log];
   const auto first_kept = static_cast<Round>(std::clamp(as_double(end) + to_come - kept, 0.0, as_double(end)));
-  add_bytes_held(demand.freed, layout, {layout.trimmed, first_kept});
+  std::vector<double> freed(demand.freed.size());
+  add_bytes_held(freed, layout, {layout.trimmed, first_kept});
+  const RunReports reports = reports_.of(recording.plan->run);
+  for (MachineId id = 0; id < freed.size(); ++id)
+    demand.freed[id] += std::max(0.0, freed[id] - as_double(reports.saved_bytes(id, log)));
 }
 
 void Admission::add(Demand& demand, const Recording& recording) const {

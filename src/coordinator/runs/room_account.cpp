@@ -85,7 +85,8 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, const Ru
     const double soon = std::min(to_come, rate > 0 ? each * rate * RoomAccount::kTrimLagS : share);
     const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : std::max(share, each * rounds_between(0, end));
     for (const Holder& member : log.tail.ensemble.holders()) {
-      const double held = bytes_held(log, member, {first_in_a_file, end});
+      const auto saved = static_cast<double>(reports.saved_bytes(member.machine, id));
+      const double held = std::max(0.0, bytes_held(log, member, {first_in_a_file, end}) - saved);
       const double kept = !trims ? to_come : each * static_cast<double>(plan.options.retain) - held;
       Growth& growth = growths[member.machine];
       growth.held_bytes += held;

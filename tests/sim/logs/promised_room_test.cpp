@@ -54,6 +54,23 @@ TEST_F(PromisedRoom, ARetentionMustFitAsWholeCopiesAndThenOutlastsTheLossOfOneOf
   expect_to_keep_up(sky);
 }
 
+TEST_F(PromisedRoom, WhatPackingHasSavedIsKeptForSamplesThatDoNotShrink) {
+  add("abcde", 128);
+  bool is_quiet = true;
+  cluster.workload().run_source = [&](const SourceJob&, SimSource& source) {
+    source.print([&] { return is_quiet ? Buffer(std::string(kFrame, '\x80')) : unpackable_frame(); });
+  };
+  const RunId sky = record("sky", retaining(96));
+  world.run_for(110s);
+  ASSERT_LT(most_bytes_of(sky), 16 * kMiB);
+  submit("scan", {});
+  send("scan", 400 * kPerMiB);
+  world.run_for(30s);
+  is_quiet = false;
+  world.run_for(110s);
+  expect_to_keep_up(sky);
+}
+
 TEST_F(PromisedRoom, AmongRacksItMustFitWithoutOne) {
   add("aaabbbccc", 32);
   EXPECT_THAT(refusal_of("sky", retaining(48)), HasSubstr("on the 6 machines"));

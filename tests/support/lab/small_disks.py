@@ -1,14 +1,31 @@
 """Runs that are short of room. `submit` refuses those, so they must come to be short afterwards."""
+import contextlib
+import os
 import shutil
 import subprocess
+import threading
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from .processes import need, until
 
 
 def resize(disk: str, size: int) -> None:
     need(subprocess.run(["mount", "-o", f"remount,size={size}", disk]).returncode == 0, f"resize {disk}")
+
+
+def unpackable(size: int) -> BinaryIO:
+    """A pipe with so many bytes, in frames that are all alike, and that take all their room in a log."""
+    reading, writing = os.pipe()
+    block = bytes(range(256)) * 4096
+
+    def write() -> None:
+        with contextlib.suppress(BrokenPipeError), open(writing, "wb") as pipe:
+            for at in range(0, size, len(block)):
+                pipe.write(block[:size - at])
+
+    threading.Thread(target=write, daemon=True).start()
+    return open(reading, "rb")
 
 
 def submit_and_shrink(lab: Any, *words: Any) -> Any:

@@ -90,7 +90,7 @@ with Lab() as lab:
 
         for machine in B + C:
             fill(machine)
-        (lab.root / "more").write_bytes(bytes(FRAME * 4000))
+        (lab.root / "more").write_bytes(os.urandom(FRAME * 4000))
         for name in FEEDS:
             with open(lab.root / "more", "rb") as more:
                 lab.start(name, [T, "feed", *lab.at, name, "--from", 1000], stdin=more)

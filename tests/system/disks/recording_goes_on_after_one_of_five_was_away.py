@@ -17,7 +17,7 @@ import sys
 import time
 
 from support.lab import GRAPH, F, Lab, T, need, said, status, until
-from support.lab.small_disks import submit_and_shrink
+from support.lab.small_disks import submit_and_shrink, unpackable
 
 FRAME = 32768
 IN_A_MIB = (1 << 20) // FRAME
@@ -36,8 +36,7 @@ with Lab() as lab:
 
     def takes(run, first_mib, mib, patience_s):
         """Feeds it until all is acknowledged, or nothing more has been for so long."""
-        with open(lab.root / f"{run}.frames", "w+b") as frames:
-            frames.truncate((mib - first_mib) << 20)
+        with unpackable((mib - first_mib) << 20) as frames:
             lab.start("feed", [T, "feed", *lab.at, "--run", run, "dish", "--from", first_mib * IN_A_MIB], stdin=frames)
         acked, since = 0, time.time()
         while acked < mib * IN_A_MIB and time.time() - since < patience_s:

@@ -11,6 +11,7 @@ Repairer::step (log/repairer.cpp) keeps no room in a run that has ended, though 
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
+from support.lab.small_disks import unpackable
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N, case = 4096, 200000, sys.argv[1:]
@@ -20,10 +21,9 @@ with Lab() as c:
     def free(): return [shutil.disk_usage(d).free >> 20 for d in disks]
     for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "disk", disk]).returncode == 0, "mount")
     try:
-        with open(c.root / "recording", "wb") as f: f.truncate(N * B)
         c.cluster(5); r = c("submit", c.graph, "--machines", 5, "--rounds", N, "--retain", 1000); need(r.returncode == 0, r.stderr)
         need(until(c.healthy, 60), "not healthy")
-        c.start("feed", [T, "feed", *c.at, "dish"], stdin=open(c.root / "recording", "rb"))
+        c.start("feed", [T, "feed", *c.at, "dish"], stdin=unpackable(N * B))
         need_undisturbed(c, until(lambda: max(free()) < 130, 60), "the feed did not get ahead"); need(x := until(c.status), "status")
         need(x["inputs"][0]["first"] > 0 or until(lambda: c.status()["inputs"][0]["first"] > 0), "nothing was trimmed")
         power_off(c, x["inputs"][0]["machines"][-2:])
@@ -31,7 +31,7 @@ with Lab() as c:
             need(c("stop").returncode == 0, "stop"); until(lambda: min(free()) < 1, 25); time.sleep(3); print("stopped; free MiB", free())
             r = c("submit", c.graph, "--rounds", N, "--retain", 1000, timeout=30); print("submit:", r.returncode, said(r))
             if c.procs["feed"].poll() is not None:
-                at = until(c.status)["inputs"][0]["acked"]; rest = open(c.root / "recording", "rb"); rest.seek(at * B)
+                at = until(c.status)["inputs"][0]["acked"]; rest = unpackable((N - at) * B)
                 c.start("feed", [T, "feed", *c.at, "dish", "--from", at], stdin=rest)
         last, since, end = None, time.time(), time.time() + 80
         while time.time() < min(since + 30, end):

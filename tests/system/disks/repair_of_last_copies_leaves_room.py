@@ -8,6 +8,7 @@ It needs `unshare`, and mounts small file systems of its own."""
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
+from support.lab.small_disks import unpackable
 
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})
 B, N = 4096, 200000
@@ -17,10 +18,9 @@ with Lab() as c:
     def free(): return [shutil.disk_usage(d).free >> 20 for d in disks]
     for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "disk", disk]).returncode == 0, "mount")
     try:
-        with open(c.root / "recording", "wb") as f: f.truncate(N * B)
         c.cluster(5); r = c("submit", c.graph, "--machines", 5, "--rounds", N, "--retain", 1000); need(r.returncode == 0, r.stderr)
         need(until(c.healthy, 60), "not healthy")
-        c.start("feed", [T, "feed", *c.at, "dish"], stdin=open(c.root / "recording", "rb"))
+        c.start("feed", [T, "feed", *c.at, "dish"], stdin=unpackable(N * B))
         need_undisturbed(c, until(lambda: max(free()) < 130, 60), "the feed did not get ahead"); need(x := until(c.status), "status")
         need(x["inputs"][0]["first"] > 0 or until(lambda: c.status()["inputs"][0]["first"] > 0), "nothing was trimmed")
         power_off(c, x["inputs"][0]["machines"][-2:])

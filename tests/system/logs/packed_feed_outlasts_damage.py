@@ -69,6 +69,14 @@ with Lab() as c:
         assert audit.returncode == 2 and piece.name.encode() in audit.stderr, audit
         flip(piece, offset)
 
+with Lab() as c:
+    c.graph.write_text(c.graph.read_text().replace("frame = 256", f"frame = {FRAME}"))
+    c.run("--machines", 5)
+    feed(c, data, 0)
     power_off(c)
-    stopped = tl("read", "--dir", c.root, "--feed", "dish")
-    assert stopped.stdout == data, stopped.stderr
+    for name in ("m0", "m1"):
+        need(any(".s" in file.name for file in log_files(c.dir / name)), "nothing is packed")
+    for file in log_files(c.dir / "m0"):
+        flip(file, file.stat().st_size // 2)
+    stopped = c("read", "--feed", "dish")
+    assert stopped.stdout == data, f"the stopped cluster gives other bytes: {stopped.stderr}"
