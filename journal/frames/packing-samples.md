@@ -44,6 +44,8 @@ That also suggests the next step: a size for each record in a file, with an inde
 - Start-up reads the last write of every file that is not full. Short files would have made it read much of a night. So the file that a loud frame begins vouches, in its name, for the one before.
 - The account of room took rounds that are held at their full size. A retention full of flags then claimed nothing more, though it would grow thirtyfold when the antenna came back. Each holder now reports what it has saved, and that stays claimed.
 
+The simulator's new `--samples` found a third with its second seed: a whole copy of flags ends in a run too, and got a narrow file, but was written in full.
+
 **The price.** A record of under 512 bytes is written through the page cache, since a direct write's zeros would pass for more records. Writing all but the last block directly has not been tried.
 Tests that filled five machines' disks with zeros no longer did, and now send bytes that do not shrink.
 

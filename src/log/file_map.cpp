@@ -73,6 +73,7 @@ Round FileMap::end_of_room(Round first) const {
 
 // A signal that keeps rising makes only a few short files, since each is an eighth wider.
 Slot FileMap::choose_slot(const Buffer& records, bool has_outgrown) const {
+  if (place_.shard == kWhole) return kFullSlot;  // A whole record is never packed, whatever it says of its shards.
   const Slot need = std::max(needed_, format_.least_slot(records));
   const Slot slot = has_outgrown ? need + need / 32 * 4 : need;
   return slot < format_.frame_bytes() ? slot : kFullSlot;

@@ -153,9 +153,9 @@ TEST(Packing, PowerCutsLoseNothingSyncedAndLeaveNothingClaimedThatIsTorn) {
     PackedHolder holder(feed, seed);
     for (int cut = 0; cut < 12; ++cut) {
       // A file that is made again must not be trusted on the word of the one after it.
-      if (cut % 4 == 3 && !holder.paths().empty()) {
+      if (const auto paths = holder.paths(); cut % 4 == 3 && !paths.empty()) {
         holder.computer.cut_power();
-        holder.computer.drive().plant(holder.world.random().pick(holder.paths()), "");
+        holder.computer.drive().plant(holder.world.random().pick(paths), "");
         holder.start();
       }
       holder.store_what_it_lacks();
@@ -172,6 +172,12 @@ TEST(Packing, PowerCutsLoseNothingSyncedAndLeaveNothingClaimedThatIsTorn) {
     holder.world.run_for(10s);
     ASSERT_EQ(holder.replica->durable().to_string(), "0 to 149") << seed;
   }
+}
+
+TEST(Packing, AWholeCopyOfAPackedEpochHasFullSlots) {
+  const PackedFeed feed(std::string(kSampleFrameBytes, '\x80'));
+  FileMap files({1, 2, 3, kSampleFrameBytes, kWhole, kWide.k}, feed.whole.format, {}, {});
+  EXPECT_EQ(files.slot_of(files.make_room_for(0, {}, feed.whole.records)), kFullSlot);
 }
 
 TEST(Packing, AnyBitThatFlipsInAFileIsFoundAndMendedInPlace) {
