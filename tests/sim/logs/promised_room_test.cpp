@@ -55,19 +55,19 @@ TEST_F(PromisedRoom, ARetentionMustFitAsWholeCopiesAndThenOutlastsTheLossOfOneOf
 }
 
 TEST_F(PromisedRoom, WhatPackingHasSavedIsKeptForSamplesThatDoNotShrink) {
-  add("abcde", 128);
+  add("abcde", 48);
   bool is_quiet = true;
   cluster.workload().run_source = [&](const SourceJob&, SimSource& source) {
     source.print([&] { return is_quiet ? Buffer(std::string(kFrame, '\x80')) : unpackable_frame(); });
   };
-  const RunId sky = record("sky", retaining(96));
-  world.run_for(110s);
-  ASSERT_LT(most_bytes_of(sky), 16 * kMiB);
+  const RunId sky = record("sky", retaining(24));
+  world.run_for(28s);
+  ASSERT_LT(most_bytes_of(sky), 6 * kMiB);
   submit("scan", {});
-  send("scan", 400 * kPerMiB);
-  world.run_for(30s);
+  send("scan", 100 * kPerMiB);
+  world.run_for(10s);
   is_quiet = false;
-  world.run_for(110s);
+  world.run_for(28s);
   expect_to_keep_up(sky);
 }
 
