@@ -51,7 +51,21 @@ Tests that filled five machines' disks with zeros no longer did, and now send by
 
 ## Trunks
 
-A run of slots is packed if it shrinks by a sixteenth. Otherwise it goes without a copy, as before, and that link does not try again for 32 turns. NETWORK
+A run of slots is packed if it shrinks by a sixteenth. Otherwise it goes without a copy, as before, and that link does not try again for 32 turns.
+
+With the log's, ten antennas on ten machines sent 1.69 times their feeds, where 0327ea23 sent 2.27 and 2.71. In two more pairs the host was too busy for the schedule, which overstates both: 2.34 against 3.12, and 1.92 against 2.67.
+The log alone went from 1.32 to 1.02, so the rest is the trunks'.
+
+## What it costs
+
+`bench/stored_bytes.py` on four cores of a host with a load of 150, in turn with 0327ea23. Core-seconds a GB, and MB/s:
+
+| | now | 0327ea23 |
+|---|---|---|
+| noise | 7.4, 6.9, 8.1; 312, 335, 284 | 7.2, 6.4, 6.7; 282, 382, 366 |
+| random bytes | 6.7, 7.7, 6.7; 269, 255, 332 | 6.8, 6.0, 5.9; 286, 349, 368 |
+
+By the coder's own times, noise should cost 0.3 more and random bytes 0.09. The table shows more, but varies by as much, and has every other change since 0327ea23 in it. **That random bytes lose under 2% has not been shown.**
 
 ## A wider code: not built
 
