@@ -55,19 +55,23 @@ TEST_F(PromisedRoom, ARetentionMustFitAsWholeCopiesAndThenOutlastsTheLossOfOneOf
 }
 
 TEST_F(PromisedRoom, WhatPackingHasSavedIsKeptForSamplesThatDoNotShrink) {
-  add("abcde", 48);
-  bool is_quiet = true;
-  cluster.workload().run_source = [&](const SourceJob&, SimSource& source) {
-    source.print([&] { return is_quiet ? Buffer(std::string(kFrame, '\x80')) : unpackable_frame(); });
+  add("abcde", 192);
+  cluster.workload().run_source = [](const SourceJob&, SimSource& source) {
+    source.print([] { return Buffer(std::string(kFrame, '\x80')); });
   };
-  const RunId sky = record("sky", retaining(24));
-  world.run_for(28s);
-  ASSERT_LT(most_bytes_of(sky), 6 * kMiB);
-  submit("scan", {});
-  send("scan", 100 * kPerMiB);
-  world.run_for(10s);
-  is_quiet = false;
-  world.run_for(28s);
+  const RunId sky = record("sky", retaining(160));
+  world.run_for(165s);
+  ASSERT_LT(most_bytes_of(sky), 16 * kMiB);
+  const RunId scan = submit("scan", {});
+  send("scan", 400 * kPerMiB);
+  world.run_for(30s);
+  // Each disk is to have half of the retention, and of one more file of 64 MiB.
+  for (std::size_t machine = 0; machine < 5; ++machine) {
+    std::uint64_t others_bytes = 0;
+    for (const std::string& path : drive(machine).paths(run_folder(scan)))
+      others_bytes += drive(machine).visible(path)->size();
+    EXPECT_LE(others_bytes, (192 - (160 + 64) / 2) * kMiB) << machine;
+  }
   expect_to_keep_up(sky);
 }
 
