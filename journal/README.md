@@ -48,6 +48,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [One policy: take no more than the fault calls for](recovery/one-policy.md)
 - [Feeds on slow paths, and the wait for a new head](recovery/slow-paths.md)
 - [Two readings of the clock: why no slow machine was relieved](recovery/two-readings-of-the-clock.md)
+- [Load follows capacity](recovery/load-follows-capacity.md)
 - [Replacing a coordinator sooner](recovery/replacing-a-coordinator-sooner.md)
 - [The disk stops the agent after a failed sync; its callers do not](recovery/failed-syncs.md)
 - [A shortage is waited out, unless the graph never started](recovery/shortages.md)
@@ -67,6 +68,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [The baseline, and its figures](frames/baseline.md)
 - [Quiet, deep links, and a few watchers](frames/quiet-deep-links.md), and [on real machines](frames/deep-links-on-real-machines.md), after [shallow ones](frames/shallow-links-on-real-machines.md)
 - [Faults on real machines](frames/faults-on-real-machines.md)
+- [Balancing on real machines](frames/balancing-on-real-machines.md)
 - [The whole array](frames/the-whole-array.md)
 - [Packing samples](frames/packing-samples.md)
 - [One host, after the crew, the fixed cuts and the policy](frames/one-host-after-the-crew.md)
@@ -944,6 +946,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2662: An agent with an old spool did not start on a full disk](bugs/2662-a-full-disk-stops-the-upgrade-of-spools.md)
 - [2663: A damaged piece was skipped without a word, and an unreadable shelf held up live samples](bugs/2663-a-damaged-piece-is-skipped-silently.md)
 - [2664: One part's failure stopped the others, and the room to leave was stale after a boot](bugs/2664-a-failing-shelver-stops-the-receiver.md)
+- [2530: A recovery set sound machines aside, and never ended](bugs/2530-recovery-sets-sound-machines-aside.md)
+- [2620: A run's first placement was meant for other machines](bugs/2620-first-placement-for-other-machines.md)
 - [270: a follower ended short just after etcd was put back](bugs/270-follower-ends-short.md)
 - [2700: A receiver that a user started flagged what another held](bugs/2700-a-receiver-flags-what-another-holds.md)
 - [2701: SIGTERM dropped packets that had been heard](bugs/2701-sigterm-drops-waiting-packets.md)

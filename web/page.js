@@ -33,7 +33,7 @@ function showFigures(status) {
 }
 
 function showHolds(status) {
-  const by = status.held_back_by, holdback = by && `${status.overloaded ? "Overloaded: " : ""}${by.kind} ${by.name} ${by.reason}`;
+  const by = status.held_back_by, holdback = by && `${status.overloaded ? `Overloaded by ${Math.round(100 * status.missing_capacity)}%: ` : ""}${by.kind} ${by.name} ${by.reason}`;
   const logging = status.room_ends_in_s != null &&
     `its feeds are logged until it is stopped; the room for them ends in ${Math.floor(status.room_ends_in_s / 60)} minutes`;
   const texts = [...new Set([holdback, status.failure, logging, ...status.problems, ...status.notes])].filter(Boolean);
@@ -47,10 +47,11 @@ function showHolds(status) {
 function showMachines({machines, coordinator, held_back_by: by}) {
   byId("machines").className = machines.length > 40 ? "many" : "";
   machines.sort((a, b) => a.name.localeCompare(b.name, "en", {numeric: true}));
-  byId("machines").replaceChildren(...machines.map(({name, up, drained, straggler, address, free_bytes}) => {
-    const about = `${name} at ${address}, ${count(free_bytes / 1e9)} GB free${name === coordinator ? ", coordinates" : ""}`;
+  byId("machines").replaceChildren(...machines.map(({name, up, drained, straggler, address, free_bytes, headroom}) => {
+    const unused = headroom == null ? "" : `, ${Math.round(100 * headroom)}% headroom`;
+    const about = `${name} at ${address}, ${count(free_bytes / 1e9)} GB free${unused}${name === coordinator ? ", coordinates" : ""}`;
     if (drained) return make("span", `${name} drained`, "note", about);
-    if (straggler) return make("span", `${name} ${!up ? "set aside" : straggler.percent_kept < 100 ? `at ${straggler.percent_kept}%` : "out of logs"}: ${straggler.symptom}`, "warn", about);
+    if (straggler) return make("span", `${name} ${!up ? "set aside" : straggler.percent_kept === 0 ? "relieved" : straggler.percent_kept < 100 ? `at ${straggler.percent_kept}%` : "out of logs"}: ${straggler.symptom}`, "warn", about);
     if (up && by?.kind === "machine" && by.name === name) return make("span", name, "warn", about);
     return make("span", up ? name : `${name} down`, up ? "good" : "failure", about);
   }));

@@ -12,7 +12,7 @@ With `disk_step` at 20 ms, the feed was sealed for 5 of 40 seeds before, and for
 
 **A wrong guess.** That a recent change had caused it. It came and went with any change to the order of events.
 
-**Not explained.** With 17 of those 40 seeds, the output's log pauses at 10 s. In the one that was traced, its head was not beside its node before the disk became slow, and moved there once the cluster was calm.
+With 17 of those 40 seeds, the output's log also paused at 10 s. That was [2620](2620-first-placement-for-other-machines.md).
 
 **Test.** `Policy.AHeadThatOutrunsItsOwnDiskGoesOnWithNoSeal`, in `tests/sim/failover/policy_test.cpp`. It fails without the fix.
 

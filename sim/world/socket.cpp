@@ -106,7 +106,7 @@ void Socket::await_next() {
   Time passed = world_.now();
   for (Computer* end : {&peer_->computer_, &computer_}) {
     if (&peer_->computer_ != &computer_)
-      passed = end->sickness.through_card(this, inbox_.front().size(), passed, world_.now());
+      passed = std::max(passed, end->sickness.through_card(this, inbox_.front().size(), world_.now(), world_.now()));
   }
   inbox_.front().arrival = std::max(inbox_.front().arrival, passed);
   if (process_) {

@@ -63,6 +63,17 @@ Json to_json(const RackLoss& loss) {
   return {{"count", loss.racks}, {"can_lose_one", loss.is_bearable()}, {"why_not", loss.why_not}};
 }
 
+Json to_json(const Delivery& delivery) {
+  return {{"used", delivery.used}, {"limit", delivery.is_floor ? Json() : Json(delivery.limit)}};
+}
+
+Json to_json(const Measured& measured) {
+  return {{"bytes_in", to_json(measured.bytes_in)},
+          {"bytes_out", to_json(measured.bytes_out)},
+          {"cores", to_json(measured.cores)},
+          {"disk_bytes", to_json(measured.disk_bytes)}};
+}
+
 Json to_json(const std::optional<Straggler>& straggler) {
   if (!straggler) return nullptr;
   return {{"symptom", straggler->symptom_name()}, {"percent_kept", straggler->percent_kept}};
@@ -233,6 +244,20 @@ void Status::check() const {
   for (const auto& event : events) well_formed(event.kind <= decltype(event.kind)::recovery, "an unknown event");
 }
 
+std::optional<double> MachineStatus::headroom() const {
+  std::optional<double> least;
+  for (const Delivery& each : {measured.bytes_in, measured.bytes_out, measured.cores, measured.disk_bytes}) {
+    if (!each.is_floor && each.limit > 0) least = std::clamp(1 - each.used / each.limit, 0.0, least.value_or(1));
+  }
+  return least;
+}
+
+const MachineStatus* Status::fullest_machine() const {
+  const auto fullest =
+      std::ranges::min_element(machines, {}, [](const MachineStatus& each) { return each.headroom().value_or(2); });
+  return fullest != machines.end() && fullest->headroom() ? &*fullest : nullptr;
+}
+
 void Status::add_problem(Topic topic, std::string text) {
   topics[problems.size()] = topic;
   problems.push_back(std::move(text));
@@ -341,6 +366,7 @@ std::string to_json(const Status& status) {
             {"latency_s", status.options.clock.latency_ms / 1000.0},
             {"held_back_by", to_json(status.held_back_by)},
             {"overloaded", status.overloaded},
+            {"missing_capacity", status.missing_capacity},
             {"unix_ms", status.unix_ms},
             {"end_is_proven", !status.unproven},
             {"needs_recovery", status.phase != Phase::normal},
@@ -354,8 +380,10 @@ std::string to_json(const Status& status) {
             {"feeds_of", host_of(status)},
             {"history_bytes", history_bytes_of(status)}};
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
-  for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost,
-                    history_bytes, needed_by, needed_log] : status.machines) {
+  for (const MachineStatus& each : status.machines) {
+    const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, has_lost, history_bytes,
+                 needed_by, needed_log, measured] = each;
+    const std::optional<double> headroom = each.headroom();
     if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},
@@ -367,6 +395,8 @@ std::string to_json(const Status& status) {
                                 {"drained", standing == Standing::drained},
                                 {"needed_for", needed_for},
                                 {"page", page},
+                                {"headroom", headroom ? Json(*headroom) : Json()},
+                                {"measured", to_json(measured)},
                                 {"straggler", to_json(straggler)}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
@@ -466,7 +496,13 @@ std::string to_text(const Status& status) {
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
-  if (status.overloaded) text += "overloaded: it goes as fast as it can, which is too slow for its schedule\n";
+  if (const MachineStatus* fullest = status.fullest_machine(); fullest != nullptr && status.state == RunState::running)
+    text +=
+        fmt::format("headroom: least on {}, with {:.0f}% unused\n", fullest->machine.name, 100 * *fullest->headroom());
+  if (status.overloaded) {
+    text += fmt::format("overloaded: it goes as fast as it can, and lacks the capacity for {:.0f}% of its schedule\n",
+                        100 * status.missing_capacity);
+  }
   if (status.state == RunState::running && status.options.clock.pacing == Pacing::elastic)
     text += describe_clocks(status);
   if (const auto& by = status.held_back_by)

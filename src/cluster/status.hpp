@@ -20,8 +20,12 @@ struct MachineStatus {
   std::uint64_t history_bytes = 0;    // Of its links, in all runs.
   RunId needed_by = 0;
   std::string needed_log;  // The title of that run's log, if it is needed for one.
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, may_have_lost_rounds,
-            history_bytes, needed_by, needed_log)
+  Measured measured;
+  TL_FIELDS(measured, machine, pid, free_bytes, standing, needed_for, page, straggler, is_released,
+            may_have_lost_rounds, history_bytes, needed_by, needed_log)
+
+  // The share that is unused of its fullest resource. Nothing if it has shown the limit of none.
+  std::optional<double> headroom() const;
 };
 
 struct NodeStatus {
@@ -139,13 +143,15 @@ struct Status {
   bool is_redundant = false;     // All that any run needs has been seen on enough machines and racks, standbys too.
   std::uint32_t bridge_s = 0;    // For how long its receivers have room to wait, if it has any.
   std::map<std::uint32_t, Topic> topics;  // By place in `problems`.
+  double missing_capacity = 0;            // The share of its schedule that it cannot keep, while it is overloaded.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
             kept, pins, findings, audited, feed_lag_s, output_lead, overloaded, unproven, cannot_go_on, next_name,
-            has_start_time, room_s, sampled, expiring, is_redundant, link_count, bridge_s, topics)
+            has_start_time, room_s, sampled, expiring, is_redundant, link_count, bridge_s, topics, missing_capacity)
 
   void check() const;
 
+  const MachineStatus* fullest_machine() const;  // Null if no headroom is known.
   void add_problem(Topic topic, std::string text);
   std::vector<std::string> problems_about(Topic topic) const;
 

@@ -17,7 +17,8 @@ std::string Straggler::describe() const {
   const char* reason = kReasons.at(static_cast<std::size_t>(symptom));
   if (loses_only_logs())
     return fmt::format("is left out of {} logs, as {}", loses_heads ? "all" : "other machines'", reason);
-  return percent_kept == 0 ? fmt::format("is set aside, as {}", reason)
+  if (symptom == Symptom::silence) return fmt::format("is set aside, as {}", reason);
+  return percent_kept == 0 ? fmt::format("is relieved of its work, as {}", reason)
                            : fmt::format("keeps {}% of its work, as {}", percent_kept, reason);
 }
 

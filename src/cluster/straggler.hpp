@@ -17,7 +17,7 @@ enum class Symptom : std::uint8_t {
 struct Straggler {
   Incarnation incarnation = 0;  // An operator who has mended the machine restarts its agent, which clears this.
   Symptom symptom = Symptom::silence;
-  std::uint8_t percent_kept = 0;  // Of its share of nodes. With none it is set aside, and counts as down.
+  std::uint8_t percent_kept = 0;  // Of its share of nodes. Only one that fell silent counts as down.
   std::uint8_t offences = 1;
   std::uint32_t unix_s = 0;  // When it was found.
   bool loses_heads = false;  // With a slow disk: even the logs that it leads were too much for it.
@@ -29,6 +29,8 @@ struct Straggler {
 
   // It keeps every node, and the logs go on without its disk.
   bool loses_only_logs() const { return percent_kept == 100; }
+  bool follows_no_log() const { return loses_only_logs() || percent_kept == 0; }
+  bool leads_no_log() const { return loses_heads || percent_kept == 0; }
   const char* symptom_name() const;
   // What was done and why, to follow the machine's name.
   std::string describe() const;

@@ -20,6 +20,7 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   const Report* report = detector.last_words(name);
   if (report != nullptr) {
     std::tie(entry.pid, entry.free_bytes, entry.page) = std::tie(report->pid, report->free_bytes, report->page);
+    if (entry.machine.up) entry.measured = report->measured;
     for (const auto& [run, share] : report->runs) entry.history_bytes += share.history_bytes;
   }
   if (!entry.machine.up && entry.standing == Standing::in_service) problem(fmt::format("machine {} is down", name));

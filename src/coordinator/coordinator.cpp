@@ -237,8 +237,8 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
       hold_pinned_input(next.runs.at(id), *steering, *host, map().history.next());
     state_.history.note_progress(plan, steering->graph(), steering->progress());
     for (const Accusation& accusation : steering->accusations()) state_.detector.accuse(accusation);
-    if (const auto slow = run.standstills().accusation(plan, RunReports(state_.detector, next, id)))
-      state_.detector.accuse(*slow);
+    const auto slow = run.standstills().accusation(plan, RunReports(state_.detector, next, id));
+    if (slow && !steering->demand().explains_waits(loop_.now())) state_.detector.accuse(*slow);
   }
   pace_reruns();
 }

@@ -15,14 +15,21 @@ constexpr double kMuchBusier = 3;  // In strain added, which is a quarter more i
 constexpr std::size_t kNeighbourhoods = 15;
 constexpr std::size_t kMostNeighbours = 2;
 
+Wire wire_of(const Candidate& machine) {
+  const double declared = machine.bandwidth.network_mbit_s * 1e6 / 8;
+  if (declared == 0) return machine.wire;
+  if (machine.wire.mean() == 0) return {declared, declared};
+  return {std::min(declared, machine.wire.in), std::min(declared, machine.wire.out)};
+}
+
 // A machine is believed if it says that it is slow, but is taken for fast only beyond the noise. A trace of its claim
 // is left, so that those that claim most are chosen first.
-Bandwidth believed(Bandwidth declared, double usual_mbit_s) {
+Wire believed(Wire wire, double usual_speed) {
   constexpr double kTrace = 0.05;
-  const double claim = declared.network_mbit_s;
-  if (claim > usual_mbit_s)
-    declared.network_mbit_s = std::lround(std::max(claim / kNoise, std::lerp(usual_mbit_s, claim, kTrace)));
-  return declared;
+  for (double* claim : {&wire.in, &wire.out}) {
+    if (*claim > usual_speed) *claim = std::max(*claim / kNoise, std::lerp(usual_speed, *claim, kTrace));
+  }
+  return wire;
 }
 
 // Counted by their bytes, so that a trickle of orders is none.
@@ -50,12 +57,12 @@ Account::Account(const Graph& graph, std::span<const Candidate> machines)
       load_(machines.size()),
       strain_(machines.size()) {
   std::map<std::string_view, std::size_t> on_host;
-  std::vector<double> declared;
+  std::vector<double> speeds;
   for (MachineId machine = 0; machine < machines.size(); ++machine) {
     if (!machines[machine].usable) continue;
     usable_.push_back(machine);
     if (!machines[machine].host.empty()) ++on_host[machines[machine].host];
-    if (machines[machine].bandwidth.network_mbit_s > 0) declared.push_back(machines[machine].bandwidth.network_mbit_s);
+    if (const double speed = wire_of(machines[machine]).mean(); speed > 0) speeds.push_back(speed);
   }
   TL_ASSERT(!usable_.empty());
   for (LogId log = 0; log < graph.log_count(); ++log)
@@ -68,22 +75,22 @@ Account::Account(const Graph& graph, std::span<const Candidate> machines)
   double all_cores = 0;
   for (const MachineId machine : usable_) all_cores += cores(machines[machine]);
   const double bytes_per_core = std::accumulate(apart_.begin(), apart_.end(), Load{}).memory_bytes / all_cores;
-  const double usual_mbit_s = median(std::move(declared));
+  const double usual_speed = median(std::move(speeds));
   on_one_host_ = sharers(machines[usable_[0]]) == usable_.size();
   for (const Candidate& machine : machines) {
-    capacity_.emplace_back(cores(machine), believed(machine.bandwidth, usual_mbit_s), on_one_host_,
-                           bytes_per_core * cores(machine));
+    capacity_.emplace_back(cores(machine), believed(wire_of(machine), usual_speed), machine.bandwidth.disk_mb_s,
+                           on_one_host_, bytes_per_core * cores(machine));
   }
-  find_slow_spares(machines, usual_mbit_s);
+  find_slow_spares(machines, usual_speed);
   find_intake_limits();
 }
 
-void Account::find_slow_spares(std::span<const Candidate> machines, double usual_mbit_s) {
-  const auto mbit_s = [&](MachineId machine) { return machines[machine].bandwidth.network_mbit_s; };
+void Account::find_slow_spares(std::span<const Candidate> machines, double usual_speed) {
+  const auto speed = [&](MachineId machine) { return wire_of(machines[machine]).mean(); };
   for (const MachineId machine : usable_) {
-    if (mbit_s(machine) > 0 && kNoise * mbit_s(machine) < usual_mbit_s) slow_spares_.push_back(machine);
+    if (speed(machine) > 0 && kNoise * speed(machine) < usual_speed) slow_spares_.push_back(machine);
   }
-  std::ranges::stable_sort(slow_spares_, {}, mbit_s);
+  std::ranges::stable_sort(slow_spares_, {}, speed);
   const std::size_t spares = usable_.size() - std::min(usable_.size(), full_feeds(*graph_));
   slow_spares_.resize(std::min(slow_spares_.size(), spares));
   for (const MachineId machine : slow_spares_) is_slow_[machine] = true;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 
+#include "core/bandwidth.hpp"
 #include "core/racks.hpp"
 #include "graph/capacity.hpp"
 
@@ -20,6 +21,7 @@ struct Candidate {
   double share = 1;  // Of its cores, that can be counted on.
   std::string rack;
   bool in_service = true;  // It would be usable, if it were up and well.
+  Wire wire;               // As measured. What it declares is a cap on that.
 };
 
 Racks racks_of(std::span<const Candidate> machines);
@@ -71,7 +73,7 @@ class Account {
             const Filter& is_eligible) const;
 
  private:
-  void find_slow_spares(std::span<const Candidate> machines, double usual_mbit_s);
+  void find_slow_spares(std::span<const Candidate> machines, double usual_speed);
   void find_intake_limits();
   void limit_intake(double bytes);
 

@@ -27,16 +27,18 @@ const Capacity::Prices Capacity::kOnOneHost{.ns_per_wire_byte = 0.4, .ns_per_dis
 const Capacity::Prices Capacity::kOnANetwork{.ns_per_wire_byte = 5, .ns_per_disk_byte = 1, .round_trip_ns = 200e3};
 
 // Unless they say otherwise, larger machines have faster networks, but not in proportion.
-Capacity::Capacity(double cores, Bandwidth bandwidth, bool on_one_host, double fair_memory_bytes)
+Capacity::Capacity(double cores, Wire wire, double disk_mb_s, bool on_one_host, double fair_memory_bytes)
     : cores_(cores),
       wire_speed_(std::sqrt(cores)),
       prices_(on_one_host ? kOnOneHost : kOnANetwork),
-      ns_per_byte_one_way_(prices_.ns_per_wire_byte / (kMostOneWay * wire_speed_)),
+      ns_per_byte_in_(prices_.ns_per_wire_byte / (kMostOneWay * wire_speed_)),
+      ns_per_byte_out_(ns_per_byte_in_),
       ample_memory_bytes_(std::max(kSafeBytesPerCore * cores, kMemorySlack * fair_memory_bytes)) {
-  if (bandwidth.disk_mb_s > 0) prices_.ns_per_disk_byte = 1000.0 / bandwidth.disk_mb_s;
-  if (bandwidth.network_mbit_s == 0) return;
-  ns_per_byte_one_way_ = 8000.0 / bandwidth.network_mbit_s;
-  const double bytes_per_ns = 2 / ns_per_byte_one_way_;
+  if (disk_mb_s > 0) prices_.ns_per_disk_byte = 1000 / disk_mb_s;
+  if (wire.mean() == 0) return;
+  ns_per_byte_in_ = 1e9 / wire.in;
+  ns_per_byte_out_ = 1e9 / wire.out;
+  const double bytes_per_ns = (wire.in + wire.out) / 1e9;
   // Its cores do keep up with that, so a byte cannot cost more than this.
   prices_.ns_per_wire_byte = std::min(prices_.ns_per_wire_byte, cores / bytes_per_ns);
   wire_speed_ = prices_.ns_per_wire_byte * bytes_per_ns;
@@ -46,10 +48,13 @@ double Capacity::network_ns(const Load& load) const {
   return kNsPerWireFrame * load.wire_frames + prices_.ns_per_wire_byte * load.wire_bytes();
 }
 
+double Capacity::wire_ns(const Load& load) const {
+  return std::max(ns_per_byte_in_ * load.bytes_in, ns_per_byte_out_ * load.bytes_out);
+}
+
 double Capacity::round_ns(const Load& load) const {
   const double network = network_ns(load);
-  return std::max({(load.work_ns + network) / cores_, network / wire_speed_,
-                   ns_per_byte_one_way_ * std::max(load.bytes_in, load.bytes_out),
+  return std::max({(load.work_ns + network) / cores_, network / wire_speed_, wire_ns(load),
                    prices_.ns_per_disk_byte * load.disk_bytes});
 }
 
@@ -59,7 +64,7 @@ double Capacity::strain(const Load& load) const {
   const double funnel_ns = kNsPerExcessByteIn * std::max(0.0, load.bytes_in - ample_bytes_in_);
   return cores_ *
          (sixth_power((load.work_ns + network) / cores_) + sixth_power(network / wire_speed_) +
-          sixth_power(ns_per_byte_one_way_ * load.bytes_in) + sixth_power(ns_per_byte_one_way_ * load.bytes_out) +
+          sixth_power(ns_per_byte_in_ * load.bytes_in) + sixth_power(ns_per_byte_out_ * load.bytes_out) +
           sixth_power(prices_.ns_per_disk_byte * load.disk_bytes) + sixth_power(swapping_ns) + sixth_power(funnel_ns));
 }
 

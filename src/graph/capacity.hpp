@@ -3,14 +3,21 @@
 
 #include <cmath>
 
-#include "core/bandwidth.hpp"
 #include "graph/load.hpp"
 
 namespace tidelock {
 
+// What a machine's network carries, in bytes a second. 0 is unknown.
+struct Wire {
+  double in = 0;
+  double out = 0;
+
+  double mean() const { return (in + out) / 2; }
+};
+
 class Capacity {
  public:
-  Capacity(double cores, Bandwidth bandwidth, bool on_one_host, double fair_memory_bytes);
+  Capacity(double cores, Wire wire, double disk_mb_s, bool on_one_host, double fair_memory_bytes);
 
   // From here on, each further byte that it takes in counts for many.
   void limit_intake(double bytes) { ample_bytes_in_ = bytes; }
@@ -19,6 +26,7 @@ class Capacity {
   double round_trip_ns() const { return prices_.round_trip_ns; }
   bool has_memory_for(const Load& load) const { return load.memory_bytes <= ample_memory_bytes_; }
   double network_ns(const Load& load) const;  // Of one core.
+  double wire_ns(const Load& load) const;     // What its busier direction needs.
   double round_ns(const Load& load) const;    // What the slowest of processor, wire and disk needs.
   // What placement lowers, summed over the machines. It is a high power of those times, so that the busiest machine
   // counts for most and yet any relief counts for something.
@@ -36,7 +44,8 @@ class Capacity {
   double cores_;
   double wire_speed_;  // How many cores' worth of network_ns() its wire can carry, in and out together.
   Prices prices_;
-  double ns_per_byte_one_way_;
+  double ns_per_byte_in_;
+  double ns_per_byte_out_;
   double ample_memory_bytes_;
   double ample_bytes_in_ = INFINITY;
 };

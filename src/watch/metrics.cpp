@@ -112,6 +112,8 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
   out.each("lag_seconds", "How far the saved output is behind the schedule.", runs, &Status::lag_s);
   out.each("overloaded", "Whether the run is too slow for its schedule, with no one machine to blame.", runs,
            [](const Status& status) { return int{status.overloaded}; });
+  out.each("missing_capacity", "The share of its schedule that an overloaded run lacks the capacity for.", runs,
+           &Status::missing_capacity);
   out.each("checkpoint_round", "The round that a failure now would rewind to.", runs, &Status::checkpoint);
   out.each("rewinds_total", "Times that the graph went back to a checkpoint.", runs,
            [](const Status& status) { return std::max(status.generation, 1U) - 1; });
@@ -226,6 +228,10 @@ std::string to_metrics(const MachineFigures& machine, std::span<const Status> st
   const Status& last = statuses.front();
   out.single("machines_up", "Machines that the coordinator hears.", last.machines_up());
   out.single("machines_down", "Machines in service that it no longer hears.", last.machines_down());
+  out.family("headroom", "gauge", "The unused share of this machine's fullest resource, if it has shown any limit.");
+  for (const MachineStatus& each : last.machines) {
+    if (each.machine.name == machine.name && each.headroom()) out.sample("headroom", "", *each.headroom());
+  }
   out.family("straggler_percent_kept", "gauge", "How much of its work is left to a machine that held the others back.");
   for (const MachineStatus& each : last.machines) {
     if (!each.straggler) continue;

@@ -39,13 +39,18 @@ class RunReports {
   bool has_room_to_repair(MachineId id, std::uint64_t bytes) const {
     return free_bytes(id).value_or(0) >= bytes + (id < to_leave_.size() ? to_leave_[id].by_repairs : 0);
   }
-  // A machine with a slow disk follows no log, and if that is not enough, it leads none either.
+  // A machine with a slow disk follows no log, and if that is not enough, it leads none either. Nor does one that has
+  // been relieved of everything.
   bool is_too_slow_to_follow(MachineId id) const {
-    return cluster_.stragglers.contains(id) && cluster_.stragglers.at(id).loses_only_logs();
+    return cluster_.stragglers.contains(id) && cluster_.stragglers.at(id).follows_no_log();
   }
   bool is_too_slow_to_lead(MachineId id) const {
-    return is_too_slow_to_follow(id) && cluster_.stragglers.at(id).loses_heads;
+    return cluster_.stragglers.contains(id) && cluster_.stragglers.at(id).leads_no_log();
   }
+  Speed speed(MachineId id) const { return detector_.speed(id); }
+  Measured measured(MachineId id) const { return detector_.is_alive(id) ? detector_.latest(id)->measured : Measured{}; }
+  // Whether the first sends clearly less in a second than the second can.
+  bool is_slower(MachineId one, MachineId other) const { return 1.15 * speed(one).wire.out < speed(other).wire.out; }
   bool awaits_speed_trials() const {
     for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
       if (takes_work(id) && detector_.latest(id) != nullptr && detector_.latest(id)->measured.awaits_trial) return true;

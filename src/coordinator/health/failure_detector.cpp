@@ -82,6 +82,7 @@ bool FailureDetector::hear(Report report) {
   if (report.disk_full) member.full_at = now;
   if (report.echo_ms) {
     const Duration trip = static_cast<std::int32_t>(static_cast<std::uint32_t>(now / 1ms) - *report.echo_ms) * 1ms;
+    if (trip > lateness_limit()) member.late_at = now;
     member.far_since = trip < kLongRoundTrip ? std::nullopt : std::optional(member.far_since.value_or(now));
   }
   // To miss a machine that is silent here too is no sign of a partition, however patient this has grown with it.
@@ -142,6 +143,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   hear_witnesses();
   watch_predecessor(cluster);
   stragglers_.update(cluster, roll_, calling_roll_);
+  do_without_the_tardy(cluster);
   // One that is heard again may still hear nothing. Its next report will tell.
   for (MachineId id = 0; id < listed; ++id) {
     if (is_alive(id) && is_returning(id, cluster) && !latest(id)->hears_coordinator)
@@ -151,6 +153,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
 
   std::vector<MachineId> lost = enter_verdicts(cluster);
   heed_standings(cluster);
+  speeds_ = believed_speeds(cluster, roll_);
   racks_ = racks_of(cluster);
   seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id); });
   roomy_seats_ = Seats(racks_, [&](MachineId id) { return takes_work(id) && !short_of_disk(id); });
@@ -218,6 +221,14 @@ std::vector<MachineId> FailureDetector::enter_verdicts(ClusterRecord& cluster) {
   return lost;
 }
 
+// Seals and rewinds wait for the word of every machine that is up. One that has no work is not worth that wait.
+void FailureDetector::do_without_the_tardy(const ClusterRecord& cluster) {
+  for (const auto& [id, straggler] : cluster.stragglers) {
+    if (straggler.percent_kept == 0 && is_alive(id) && loop_.now() < by_id_[id]->late_at + kSettlingTime)
+      roll_.exclude(id, {Exclusion::Cause::straggler});
+  }
+}
+
 // It is down, and is heard from the same agent as before.
 bool FailureDetector::is_returning(MachineId id, const ClusterRecord& cluster) const {
   return !cluster.machines[id].up && cluster.machines[id].incarnation == by_id_[id]->report.machine.incarnation;
@@ -242,7 +253,10 @@ void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
     if (member == members_.end() ? now >= roll_call_ends_ : member->second.written_off) stragglers_.note_dead(id);
     if (member == members_.end()) continue;
     const Duration gap = std::exchange(member->second.longest_gap, 0ns);
-    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id);
+    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) {
+      stragglers_.note_late(id);
+      member->second.late_at = now;
+    }
     if (gap < patience_) member->second.jitter_s.add(to_seconds(gap - report_period_), now);
     if (cluster.machines[id].up) jitters_s.push_back(member->second.jitter_s.at(now));
   }

@@ -15,6 +15,7 @@
 #include "cluster/service.hpp"
 #include "coordinator/health/hung_disks.hpp"
 #include "coordinator/health/partitions.hpp"
+#include "coordinator/health/speeds.hpp"
 #include "coordinator/health/stragglers.hpp"
 #include "core/fading_peak.hpp"
 #include "core/loop.hpp"
@@ -45,6 +46,7 @@ class FailureDetector {
   // unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
   std::size_t workers() const { return std::ranges::count(takes_work_, true); }
+  Speed speed(MachineId id) const { return id < speeds_.size() ? speeds_[id] : Speed{}; }
   const Racks& racks() const { return racks_; }
   const Seats& seats() const { return seats_; }              // Of the workers,
   const Seats& roomy_seats() const { return roomy_seats_; }  // and of those that are not short of disk.
@@ -94,6 +96,7 @@ class FailureDetector {
     std::optional<Time> hung_up_at;
     std::optional<Time> full_at;
     std::optional<Time> far_since;
+    Time late_at = -kNever;  // When a report of its was last overdue, or old when it came.
     bool written_off = false;
     bool is_heard_by_peers = false;
     bool is_missed = false;
@@ -106,6 +109,7 @@ class FailureDetector {
   bool lives(const Member& member) const;
   void allow_for_own_pause();
   bool is_returning(MachineId id, const ClusterRecord& cluster) const;
+  void do_without_the_tardy(const ClusterRecord& cluster);
   void watch_predecessor(const ClusterRecord& cluster);
   void weigh_lateness(const ClusterRecord& cluster);
   Duration tolerance_among(std::ptrdiff_t machines) const;
@@ -142,6 +146,7 @@ class FailureDetector {
   Stragglers stragglers_;
   double jitter_s_ = 0;  // That of the machines in service, but for the worst few.
   std::vector<bool> takes_work_;
+  std::vector<Speed> speeds_;
   Racks racks_;
   Seats seats_;
   Seats roomy_seats_;

@@ -74,7 +74,7 @@ bool Stragglers::hold_logs_up(const ClusterMap& map, const Roll& roll) const {
   const auto works = [&](MachineId id) { return roll[id] != nullptr && is_in_service(map, id); };
   const Seats all(racks, works);
   const Seats left(
-      racks, [&](MachineId id) { return works(id) && !(records_.contains(id) && records_.at(id).is_set_aside()); });
+      racks, [&](MachineId id) { return works(id) && !(records_.contains(id) && records_.at(id).has_no_work()); });
   const auto would_open = [&](bool is_feed) {
     return all.can_open(is_feed, map.in_service()) && !left.can_open(is_feed, map.in_service());
   };
@@ -106,7 +106,7 @@ Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const Roll& ro
     ++count.workers;
     const auto record = records_.find(id);
     if (record == records_.end() || !record->second.sentence) continue;
-    count.aside += record->second.is_set_aside() ? 1 : 0;
+    count.aside += record->second.has_no_work() ? 1 : 0;
     count.slow_disks += record->second.sentence->loses_only_logs() ? 1 : 0;
   }
   return count;
@@ -123,9 +123,9 @@ std::size_t Stragglers::room_to_set_aside(const ClusterMap& map, const Roll& rol
 
 // One that was set aside a while ago may be well by now, and this one is certainly not.
 bool Stragglers::make_room(Time now) {
-  const auto since = [](const auto& entry) { return entry.second.is_set_aside() ? entry.second.rests_since : kNever; };
+  const auto since = [](const auto& entry) { return entry.second.has_no_work() ? entry.second.rests_since : kNever; };
   Record& oldest = std::ranges::min_element(records_, {}, since)->second;
-  if (!oldest.is_set_aside() || now - oldest.rests_since < oldest.rest() / 3) return false;
+  if (!oldest.has_no_work() || now - oldest.rests_since < oldest.rest() / 3) return false;
   oldest.sentence.reset();
   return true;
 }
@@ -134,8 +134,8 @@ void Stragglers::sentence(Accusation accusation, const ClusterMap& map, const Ro
   const Time now = loop_.now();
   auto [id, symptom, percent_kept] = accusation;
   Record& record = records_[id];
-  if (record.is_set_aside() && symptom == Symptom::network) record.rests_since = now;
-  if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell)) return;
+  if (record.has_no_work() && symptom == Symptom::network) record.rests_since = now;
+  if (record.has_no_work() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell)) return;
   if (record.sentence && record.sentence->loses_only_logs() && symptom == Symptom::disk)
     return void(record.sentence->loses_heads = true);
   if (record.sentence) percent_kept = 0;  // Even what it was left with was too much.
@@ -183,7 +183,7 @@ void Stragglers::update(ClusterMap& map, Roll& roll, bool calling_roll) {
   map.stragglers.clear();
   for (const auto& [id, record] : records_) {
     if (record.sentence && id < map.machines.size()) map.stragglers[id] = *record.sentence;
-    if (record.is_set_aside() && roll[id] != nullptr) roll.exclude(id, {Exclusion::Cause::straggler});
+    if (is_silenced(id) && roll[id] != nullptr) roll.exclude(id, {Exclusion::Cause::straggler});
   }
 }
 

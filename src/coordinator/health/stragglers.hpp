@@ -1,11 +1,11 @@
 // Takes work away from the machines that hold the others back, and gives it back after a rest that doubles each time.
 //
 // It takes no more than the fault calls for. A slow disk loses the logs that it follows, then those that it leads, and
-// never a node. Slow cores lose a share of their nodes. Anything else is set aside.
+// never a node. Slow cores lose a share of their nodes. Anything else is relieved of all its work.
 //
-// One that is set aside counts as down, so the usual failover routes round it. That gives up some redundancy for speed,
-// so only a few are set aside at once, and all are taken back if the cluster cannot go on without them, or if
-// it turns out that all are starved.
+// A slow machine stays up, so what it has stored still counts and needs no repair. Only one that falls silent is set
+// aside, and counts as down. Only a few are without work at once, and all are taken back if the cluster cannot go on
+// without them, or if it turns out that all are starved.
 #pragma once
 
 #include <map>
@@ -47,7 +47,7 @@ class Stragglers {
     Time doubted_until{};
     Incarnation doubted = 0;
 
-    bool is_set_aside() const { return sentence && sentence->percent_kept == 0; }
+    bool has_no_work() const { return sentence && sentence->percent_kept == 0; }
     Duration rest() const;
   };
 

@@ -12,20 +12,44 @@ std::span<const Member> all_but_head(const Ensemble& ensemble) {
   return std::span(ensemble.members).subspan(ensemble.members.empty() ? 0 : 1);
 }
 
+// Networks that could carry some three times their share are all alike to a run with a schedule. So what they differ
+// by, which may be only noise, puts no two feeds on one machine.
+double ample_bytes_per_s(const Plan& plan, const Graph& graph, std::size_t workers) {
+  if (plan.options.clock.rate == 0) return INFINITY;
+  double bytes = 1;
+  for (const LinkSpec& link : graph.links) bytes += link.frame_bytes;
+  for (LogId log = 0; log < graph.log_count(); ++log) bytes += 2.0 * graph.log(log).frame_bytes;
+  const std::size_t sharers = std::max<std::size_t>(1, std::min(workers, graph.feeds.size()));
+  return 2 * plan.options.clock.rate * bytes / static_cast<double>(sharers);
+}
+
 }  // namespace
 
-std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
+std::vector<Candidate> candidates(const Plan& plan, const Graph& graph, const RunReports& reports, double scale) {
+  const double ample = ample_bytes_per_s(plan, graph, reports.workers());
   std::vector<Candidate> machines;
   machines.reserve(plan.machines.size());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
+    const Speed speed = reports.speed(id);
+    const Wire wire{std::min(ample, speed.wire.in / scale), std::min(ample, speed.wire.out / scale)};
     const int percent = reports.percent_kept(id);
     const double share = percent == 100 && reports.is_doubted(id) ? kDoubtedShare : percent / 100.0;
-    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth, share,
-                        machine.rack, is_in_service(reports.cluster(), id)});
+    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
+                        share * speed.share_of_cores, machine.rack, is_in_service(reports.cluster(), id), wire});
   }
   return machines;
+}
+
+Account account_of(const Plan& plan, const Graph& graph, std::span<const Candidate> machines) {
+  Account account(graph, machines);
+  account.add_nodes(plan.placement);
+  for (const LogLayout& log : plan.logs) {
+    for (const Member& member : all_but_head(log.tail.ensemble))
+      account.add(member.machine, holding(log.frame_bytes, log.tail.ensemble.code));
+  }
+  return account;
 }
 
 bool is_crowded(const Ensemble& ensemble, const Racks& racks) {
@@ -53,13 +77,7 @@ bool Ensembles::is_too_weak(const LogLayout& log) const {
 }
 
 Account& Ensembles::account() {
-  if (account_) return *account_;
-  account_.emplace(graph_, candidates(plan_, reports_));
-  account_->add_nodes(plan_.placement);
-  for (const LogLayout& log : plan_.logs) {
-    for (const Member& member : all_but_head(log.tail.ensemble))
-      account_->add(member.machine, holding(log.frame_bytes, log.tail.ensemble.code));
-  }
+  if (!account_) account_ = account_of(plan_, graph_, candidates(plan_, graph_, reports_));
   return *account_;
 }
 

@@ -6,8 +6,11 @@
 
 namespace tidelock {
 
-// The plan's machines, as the account of load takes them.
-std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports);
+// The plan's machines, as the account of load takes them. `scale` is how many bytes are sent for each that it knows of.
+std::vector<Candidate> candidates(const Plan& plan, const Graph& graph, const RunReports& reports, double scale = 1);
+
+// Of the plan's nodes and ensembles, as they are.
+Account account_of(const Plan& plan, const Graph& graph, std::span<const Candidate> machines);
 
 // Whether some rack has more of its members than its code may lose.
 bool is_crowded(const Ensemble& ensemble, const Racks& racks);

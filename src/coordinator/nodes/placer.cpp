@@ -25,12 +25,18 @@ std::vector<MachineId> answer(const Graph& graph, const Placer::Question& questi
 std::optional<std::vector<MachineId>> Placer::ask(const Question& question, std::vector<Candidate> machines) {
   if (!question.keep.empty() && graph_->links.size() <= kFewLinks)
     return answer(*graph_, question, std::move(machines));
-  const auto is_usable = [&](MachineId id) { return id < machines.size() && machines[id].usable; };
+  // The numbers of machines that have just joined are not fixed until a map that has them is written.
+  const auto is_usable = [&](MachineId id) {
+    return id < machines.size() && machines[id].usable && machines[id].name == names_[id];
+  };
   if (answered_ == question && std::ranges::all_of(answer_, is_usable)) return answer_;
   if (std::exchange(is_at_work_, true)) return std::nullopt;
+  std::vector<std::string> names(machines.size());
+  std::ranges::transform(machines, names.begin(), &Candidate::name);
   loop_.offload(
       [graph = graph_, question, machines = std::move(machines)] { return answer(*graph, question, machines); },
-      life_.guard([this, question](std::vector<MachineId> placement) {
+      life_.guard([this, question, names = std::move(names)](std::vector<MachineId> placement) {
+        names_ = names;
         is_at_work_ = false;
         answered_ = question;
         answer_ = std::move(placement);

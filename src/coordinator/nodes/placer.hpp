@@ -28,6 +28,7 @@ class Placer {
   bool is_at_work_ = false;
   std::optional<Question> answered_;
   std::vector<MachineId> answer_;
+  std::vector<std::string> names_;  // Of the machines that it was worked out for.
   Lifetime life_;
 };
 

@@ -82,9 +82,10 @@ Restarts::Restarts(Loop& loop, std::shared_ptr<const Graph> graph, const Progres
       placer_(loop, graph_) {}
 
 std::vector<Candidate> Restarts::hosts(const Plan& plan, const RunReports& reports) const {
-  const std::vector<Candidate> all = candidates(plan, reports);
+  const std::vector<Candidate> all = candidates(plan, *graph_, reports);
   std::vector<Candidate> machines = all;
-  for (MachineId id = 0; id < machines.size(); ++id) machines[id].usable &= !shortages_.is_shunned(id);
+  for (MachineId id = 0; id < machines.size(); ++id)
+    machines[id].usable &= !shortages_.is_shunned(id) && reports.percent_kept(id) > 0;
   return std::ranges::any_of(machines, &Candidate::usable) ? machines : all;
 }
 
@@ -123,10 +124,11 @@ std::vector<MachineId> Restarts::placement_now(Plan& plan, const RunReports& rep
     const bool goes_back = plan.halted && (plan.cell_with(node).began == 0 || !plan.confines_failures());
     const bool is_time = pin.empty() && plan.displaced.contains(node)
                              ? !has_lodgers(plan, home) && !reports.is_doubted(home) &&
+                                   !reports.is_slower(home, keep[node]) &&
                                    (goes_back || (reports.settled(home) && is_worth_going_home(plan, node)))
                              : goes_back || reports.settled(home);
     const MachineId now = keep[node];
-    const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
+    const bool is_overloaded = reports.percent_kept(now) < (relieved_.contains(now) ? 1 : 100);
     if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))
       keep[node] = kNoMachine;
     if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100 &&

@@ -49,7 +49,7 @@ void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector
   const auto fitness = [&](MachineId id) {
     if (is_hard_to_reach ? id == self : detector.is_far(id)) return 0;
     const bool dedicated = cluster.machines[id].cores == 0 && cluster.standing(id) == Standing::in_service;
-    if (!detector.is_alive(id) || detector.seems_deaf(id)) return 0;
+    if (!detector.is_alive(id) || detector.seems_deaf(id) || cluster.percent_kept(id) == 0) return 0;
     return dedicated && (id == self || detector.settled(id)) ? 2 : static_cast<int>(detector.takes_work(id));
   };
   MachineId best = self;

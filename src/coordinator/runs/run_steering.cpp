@@ -71,6 +71,7 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       senders_(loop, *graph_),
       restarts_(loop, graph_, progress_, links_, cuts_, stretches_, shortages_, pace_),
       trimmer_(*graph_, progress_, cuts_),
+      demand_(*graph_),
       laggards_(*graph_, cuts_.shape()) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
@@ -283,7 +284,12 @@ void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
   // To set a machine aside for a guest would cost its host a rewind.
   if (plan.state != RunState::running || plan.options.guest) return accusations_.clear();
   const Time now = loop_.now();
+  demand_.update(plan, reports, pace_, now);
   accusations_ = suspects_.update(plan, reports, pace_, laggards_.update(plan, reports, progress_, now), now);
+  if (!demand_.explains_waits(now)) return;
+  std::erase_if(accusations_, [&](const Accusation& each) {
+    return each.symptom == Symptom::network || reports.speed(each.machine).network_is_full;
+  });
 }
 
 bool RunSteering::is_winding_up(const Plan& plan) const {

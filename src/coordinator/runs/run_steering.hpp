@@ -11,6 +11,7 @@
 #include "coordinator/feeds/listeners.hpp"
 #include "coordinator/feeds/senders.hpp"
 #include "coordinator/logs/log_steering.hpp"
+#include "coordinator/nodes/demand.hpp"
 #include "coordinator/nodes/laggards.hpp"
 #include "coordinator/nodes/recomputation.hpp"
 #include "coordinator/nodes/restarts.hpp"
@@ -74,6 +75,7 @@ class RunSteering {
   const Listeners& listeners() const { return listeners_; }
   const std::string& lack_of_room() const { return lack_of_room_; }
   const Pace& pace() const { return pace_; }
+  const Demand& demand() const { return demand_; }
   const std::vector<Accusation>& accusations() const { return accusations_; }
   const StretchKeeper& stretches() const { return stretches_; }
   const CopiesByMachine& pressing_repairs() const { return pressing_repairs_; }
@@ -133,6 +135,7 @@ class RunSteering {
   Pace pace_{0};
   Restarts restarts_;
   Trimmer trimmer_;
+  Demand demand_;
   Laggards laggards_;
   ClockSettings rest_is_for_;
   Rest rest_{*graph_, cuts_.shape(), rest_is_for_};

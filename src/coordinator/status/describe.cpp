@@ -403,8 +403,11 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
                     steering.graph().nodes[reports.latest(id)->spoiled.front()].name, plan.machines[id].name));
   }
   status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, steering.links(), plan.report_period());
-  status.overloaded = steering.pace().is_scheduled() && steering.pace().behind_for() > kOverloadAfter &&
-                      steering.pace().rate() > 0 && status.held_back_by && status.held_back_by->kind != "feed";
+  const Pace& pace = steering.pace();
+  const double missing = steering.demand().missing();  // A feed may be late since its own machine is full.
+  status.overloaded = pace.is_scheduled() && pace.behind_for() > kOverloadAfter && pace.rate() > 0 &&
+                      (missing > 0 || (status.held_back_by && status.held_back_by->kind != "feed"));
+  if (status.overloaded) status.missing_capacity = missing > 0 ? missing : pace.shortfall();
   status.cuts = cuts.directives();
   status.checkpoint = kForever;
   for (PartId part = 0; part < cuts.shape().parts; ++part)

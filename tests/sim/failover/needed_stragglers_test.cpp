@@ -32,7 +32,7 @@ struct NeededStraggler : testing::Test {
     for (std::size_t id = 0; id < heard; ++id) latest[id] = &reports.at(id);
     Roll roll(latest);
     stragglers.update(map, roll, false);
-    return roll[kSlow] == nullptr;
+    return map.percent_kept(kSlow) == 0;
   }
 };
 

@@ -308,11 +308,13 @@ TEST_P(Policy, ASlowSenderWithNoNodesLosesItsShardsUntilItHasCaughtUp) {
   ASSERT_EQ(nodes_on(sender), 0);
   throttle_path(0.7);
   run_for(5s);
-  EXPECT_FALSE(world.run_until([&] { return plan().machines[sender].up; }, world.now() + 70s));
+  const auto may_work = [&] { return cluster.map().percent_kept(sender) > 0; };
+  EXPECT_FALSE(world.run_until(may_work, world.now() + 70s));
+  EXPECT_TRUE(plan().machines[sender].up);
   EXPECT_EQ(logs_on(sender), 0);
   EXPECT_EQ(plan().generation, 2U);
   throttle_path(100);
-  EXPECT_TRUE(world.run_until([&] { return plan().machines[sender].up; }, world.now() + 120s));
+  EXPECT_TRUE(world.run_until(may_work, world.now() + 120s));
 }
 
 TEST_P(Policy, AmongManyASlowMachineIsFoundThoughOthersKeepRecovering) {

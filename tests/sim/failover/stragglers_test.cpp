@@ -35,6 +35,9 @@ std::string corner_turn() {
   return text + "[[output]]\nname = 'out'\nfrom = 'sum'\n";
 }
 
+// Whether a sick machine's reports still come. It stays up as long as they come in time.
+enum class Heard : std::uint8_t { yes, late, no };
+
 struct Stragglers : testing::Test {
   explicit Stragglers(std::uint64_t seed = 1) : world(seed, Weather{}) {}
 
@@ -75,13 +78,21 @@ struct Stragglers : testing::Test {
     const Status now = status();
     EXPECT_GT(now.progress() + 300, now.scheduled) << to_text(now);
   }
-  void expect_full_rate_in_two_seconds_without(const std::vector<std::size_t>& sick) {
+  bool has_work(std::size_t index) {
+    const auto is_member = [&](const LogLayout& log) { return log.tail.ensemble.includes(id_of(index)); };
+    return std::ranges::count(cluster.plan().placement, id_of(index)) > 0 ||
+           std::ranges::any_of(cluster.plan().logs, is_member);
+  }
+  void expect_full_rate_in_two_seconds_without(const std::vector<std::size_t>& sick, Heard heard = Heard::yes) {
     world.run_for(2s);
     EXPECT_GT(rate_over(500ms), 0.95 * kRate);
     world.run_for(1s);
     expect_on_schedule();
     for (std::size_t index = 0; index < kMachines; ++index) {
-      EXPECT_EQ(cluster.map().machines[id_of(index)].up, std::ranges::count(sick, index) == 0) << index;
+      const bool is_sick = std::ranges::count(sick, index) > 0;
+      const bool is_up = cluster.map().machines[id_of(index)].up;
+      EXPECT_TRUE(is_sick ? heard == Heard::late || is_up == (heard == Heard::yes) : is_up) << index;
+      EXPECT_EQ(has_work(index), !is_sick) << index;
     }
     EXPECT_LT(longest_gap, 500ms) << longest_gap / 1ms;
   }
@@ -124,26 +135,28 @@ output = [{ name = "out", from = "sum" }]
 struct Fault {
   const char* name;
   void (*inflict)(Stragglers& test, Computer& sick);
+  Heard heard = Heard::yes;
 };
 std::ostream& operator<<(std::ostream& out, const Fault& fault) { return out << fault.name; }
 
 constexpr Fault kFaults[] = {
-    {"SlowCard", [](Stragglers&, Computer& sick) { sick.sickness.card_bytes_per_second = 200'000; }},
-    {"Loss", [](Stragglers&, Computer& sick) { sick.sickness.loss = 0.02; }},
+    {"SlowCard", [](Stragglers&, Computer& sick) { sick.sickness.card_bytes_per_second = 200'000; }, Heard::late},
+    {"Loss", [](Stragglers&, Computer& sick) { sick.sickness.loss = 0.02; }, Heard::late},
     {"Delay", [](Stragglers&, Computer& sick) { sick.sickness.delay = 30ms; }},
     {"BusyCores", [](Stragglers&, Computer& sick) { sick.sickness.slowdown = 20; }},
-    {"Frozen", [](Stragglers&, Computer& sick) { sick.pause_all(); }},
-    {"LongStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 200ms, 20ms); }},
+    {"Frozen", [](Stragglers&, Computer& sick) { sick.pause_all(); }, Heard::no},
+    {"LongStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 200ms, 20ms); }, Heard::no},
     {"ShortStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 60ms, 8ms); }},
-    {"CutOff", [](Stragglers& test, Computer& sick) { test.world.fabric().isolate(sick); }},
+    {"CutOff", [](Stragglers& test, Computer& sick) { test.world.fabric().isolate(sick); }, Heard::no},
     {"CutOffOneWay",
      [](Stragglers& test, Computer& sick) {
        for (Computer& other : test.world.computers()) {
          if (&other != &sick) test.world.fabric().cut_one_way(other, sick);
        }
-     }},
-    {"PowerCut", [](Stragglers&, Computer& sick) { sick.cut_power(); }},
-    {"Killed", [](Stragglers&, Computer& sick) { sick.kill_all(); }},
+     },
+     Heard::no},
+    {"PowerCut", [](Stragglers&, Computer& sick) { sick.cut_power(); }, Heard::no},
+    {"Killed", [](Stragglers&, Computer& sick) { sick.kill_all(); }, Heard::no},
 };
 
 struct OneSick : Stragglers, testing::WithParamInterface<std::tuple<Fault, std::size_t>> {};
@@ -152,7 +165,7 @@ TEST_P(OneSick, LosesItsWorkAndTheRestGoOnAtTheirFullRate) {
   const auto [fault, sick] = GetParam();
   start();
   fault.inflict(*this, computer(sick));
-  expect_full_rate_in_two_seconds_without({sick});
+  expect_full_rate_in_two_seconds_without({sick}, fault.heard);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stragglers, OneSick, testing::Combine(testing::ValuesIn(kFaults), testing::Values(0, 3)),
@@ -170,7 +183,7 @@ TEST_P(OneSickByChance, LosesItsWorkOnOtherDrawsToo) {
   const auto [fault, sick, seed] = GetParam();
   start();
   fault.inflict(*this, computer(sick));
-  expect_full_rate_in_two_seconds_without({sick});
+  expect_full_rate_in_two_seconds_without({sick}, fault.heard);
 }
 
 Fault fault_named(std::string_view name) { return *std::ranges::find(kFaults, name, &Fault::name); }
@@ -206,7 +219,7 @@ TEST_F(Stragglers, TwoAtOnceAreBothFound) {
   computer(2).sickness.delay = 30ms;
   computer(5).sickness.disk_step = 100ms;
   expect_full_rate_in_two_seconds_without({2});
-  EXPECT_THAT(status().problems, Contains(HasSubstr("m2 is set aside, as frames were slow")));
+  EXPECT_THAT(status().problems, Contains(HasSubstr("m2 is relieved of its work, as frames were slow")));
   EXPECT_THAT(status().problems,
               Contains(testing::ContainsRegex("m5 is left out of .* logs, as it fell behind in storing")));
 }
@@ -238,7 +251,8 @@ TEST_F(Stragglers, OneThatIsSlowFromTheStartIsFoundToo) {
   start();
   world.run_for(2s);
   EXPECT_GT(rate_over(500ms), 0.95 * kRate);
-  EXPECT_FALSE(cluster.map().machines[id_of(3)].up);
+  EXPECT_FALSE(has_work(3));
+  EXPECT_TRUE(cluster.map().machines[id_of(3)].up);
 }
 
 TEST_F(Stragglers, OneThatIsSlowButHoldsNobodyBackIsLeftAlone) {

@@ -1,0 +1,45 @@
+# Load follows capacity
+
+## The problem
+
+Work was dealt out evenly on machines that differ sixfold, and slowness was judged by where frames wait. The remedy was to call the machine down, which made a backlog and a repair, and so the next machine looked slow.
+With networks 70% full a run did not come back from the loss of a rack ([2530](../bugs/2530-recovery-sets-sound-machines-aside.md)).
+
+## What was built
+
+| rule | why |
+|---|---|
+| The account takes each machine's [measured](../frames/measuring-a-machine.md) speed, in and out apart (`coordinator/health/speeds`). One that has shown only a floor is taken to be as fast as is usual. | The first placement, the orphans of a lost machine and every new ensemble then follow capacity, with nothing declared. |
+| No speed counts for more than 1.6 times the usual, or than about three times what the schedule needs. | On a starved host the first trial is noise. One placement put three feeds on one machine, and left three idle. |
+| A slow machine is relieved of its work, and stays up. | What it has stored needs no repair. |
+| It counts as down only while its reports come late. | A seal waits for the word of each member that is up. Behind a very slow card in the simulator, that held a feed for 10 s. |
+| No network is blamed while three are full, or after a move until the run is steady again, for at most a minute (`coordinator/nodes/demand`). | Every sound machine has a queue then. The second half needs no gauge, and gauges are least sure just then. |
+
+## Figures
+
+64 antennas on 75 real machines of 4 cores, flat out, with antennas that move with their heads, 25 s counted. The machines were even that day: 2.1 to 2.9 Gbit/s, and the worst 1.0 to 1.8.
+
+| | rounds/s | rewinds | longest gap, s |
+|---|---|---|---|
+| the bare program | 30,051; 24,568 | | |
+| 0327ea23 | 17,241; 20,120 | 5 | 1.1; 0.7 |
+| placed by measured speeds, and nothing moved afterwards | 25,941; 23,319 | 0 | 0.3 |
+
+That build had other changes too, and the rule for laggards was off in it. So the gain is not all the placement's.
+
+## The controller that is not in use
+
+It moved shards off a full machine by successors, and then the cheapest nodes whose move made the slowest machine 15% faster, once the run had lost half a patience. In the simulator, with 18 feeds on 21 machines:
+
+- On the trace of real machines it moved the feeds of the slow ones within 4 s, in both seeds. Those runs were not seen to their ends.
+- After the loss of a rack, with all cards alike, it moved feeds six times in 17 s, and the run ended 30 s behind. A machine that waits for full peers seems to have a low limit of its own, and each move makes more peers full.
+- It did not relieve the slow card of a run with no schedule, as the rule for laggards does.
+
+So it needs limits that hold while many networks are full. A log that sends to its quickest members was not built.
+
+## What went wrong
+
+- **The controller was first measured while it never ran.** Its period was a duration times an unsigned count, which made the test of whether it was due unsigned too. The figures above are of that build.
+- **To excuse all waits while any machine moves more than the account asks** blinded the rules for slow paths and disks: twelve simulated tests failed with it and the controller. Probably the coordinator's machine always does.
+- **The simulator's card is not fit for the trace.** With every card at 0.7 of what is needed the run made 0.39 of its rate, and 0.27 while a message passed the two cards one after the other. It needs a queue that never idles.
+- **One host with six cores is not either.** 21 machines fill them at 500 rounds/s, and what is then measured is the host.

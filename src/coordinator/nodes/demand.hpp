@@ -1,0 +1,42 @@
+// What a run asks of each machine, beside what that machine delivers.
+//
+// A queue says only that a machine has much to do, as every sound one has after a failure. Whether it is too slow is a
+// matter of these two figures. journal/recovery/load-follows-capacity.md has the reasons.
+#pragma once
+
+#include <deque>
+
+#include "coordinator/facts/run_reports.hpp"
+#include "coordinator/nodes/pace.hpp"
+
+namespace tidelock {
+
+class Demand {
+ public:
+  explicit Demand(const Graph& graph) : graph_(graph) {}
+
+  void update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now);
+
+  // Whether several networks have lately been full, or the run is still making up for a move. Frames then wait at sound
+  // machines too, so that a wait is no sign of sickness.
+  bool explains_waits(Time now) const;
+  // The share of its schedule that the machines lack the capacity for, if some machine is full for that reason.
+  double missing() const { return missing_; }
+
+ private:
+  void weigh_networks(const Account& whole, const RunReports& reports, const Pace& pace);
+  void follow_recovery(const Plan& plan, const Pace& pace);
+  void calibrate(const Account& whole, const RunReports& reports, const Pace& pace);
+
+  const Graph& graph_;
+  Time looked_at_ = -kNever;
+  Time full_at_ = -kNever;
+  std::vector<MachineId> placement_;
+  Time recovers_until_ = -kNever;  // At the latest, from a move of nodes.
+  Time unsteady_at_ = -kNever;
+  double missing_ = 0;
+  std::deque<double> scales_;  // The latest: bytes that were sent, for each byte in the account.
+  double scale_ = 1;
+};
+
+}  // namespace tidelock
