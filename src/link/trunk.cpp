@@ -290,7 +290,7 @@ void Trunk::take_stamps(const Entry& entry) {
 }
 
 std::size_t Trunk::take_packed(Ring& ring, const Entry& entry, ByteView body) {
-  well_formed(entry.count <= std::max<std::size_t>(1, kBatchBytes / ring.place().frame_bytes), "too many frames");
+  well_formed(entry.count <= ring.place().bound(), "too many frames");
   const std::span<std::byte> frames = scratch(std::size_t{entry.count} * ring.place().frame_bytes);
   const std::optional<std::size_t> bytes = SampleCoder::best().unpack(body, frames);
   well_formed(bytes.has_value(), "frames that cannot be unpacked");

@@ -60,7 +60,7 @@ struct Side {
     ring.publish_read(ring.read() + count);
   }
 
-  std::shared_ptr<SimRegion> region = std::make_shared<SimRegion>(16 * kKiB);
+  std::shared_ptr<SimRegion> region = std::make_shared<SimRegion>(1 * kMiB);
   Ring ring;
   std::deque<Message> sent;
   TrunkGauge gauge;
@@ -123,6 +123,18 @@ TEST_F(Credits, SamplesCrossInFewerBytesAndAnyOthersAsTheyAre) {
   EXPECT_EQ(share_sent(widened_samples(kRounds * kFrameBytes, 8)), 1);
   EXPECT_LE(share_sent(uneven_samples(kRounds, kFrameBytes)), 1);
   EXPECT_LE(share_sent(noise_samples(kRounds * kFrameBytes, 16)), SampleCoder::best().is_plain() ? 1 : 0.78);
+}
+
+TEST_F(Credits, PackedFramesAreTakenInTheLongestMessages) {
+  constexpr std::uint32_t kFrameBytes = 64 * kKiB;
+  Side writer(loop, kFirstNodeBell, kRelayBell, 0, 0, 0, kFrameBytes);
+  Side reader(loop, kRelayBell, kFirstNodeBell, 0, 0, 0, kFrameBytes);
+  writer.trunk.set_timing({.period_factor = 4});
+  reader.deliver_to(writer);
+  writer.write(kBound);
+  writer.trunk.flush();
+  writer.deliver_to(reader);
+  EXPECT_EQ(reader.ring.written(), kBound);
 }
 
 TEST_F(Credits, WritingBeyondTheBoundIsCaught) { EXPECT_THROW(near.write(kBound + 1), BrokenInvariant); }
