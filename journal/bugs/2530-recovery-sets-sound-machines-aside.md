@@ -8,4 +8,4 @@ The remedy was to call the machine down. That made a new backlog and a new repai
 **Fix.** A slow machine stays up, so what it has stored needs no repair. And no wait is held against a machine's network while several networks are full, or the run is making up for a move.
 [Load follows capacity](../recovery/load-follows-capacity.md) has the design.
 
-**Test.** `FullNetworks.TheLossOfARackCostsNoOtherMachineItsWork`, in `tests/sim/failover/uneven_test.cpp`.
+**Test.** `FullNetworks.TheLossOfARackCostsNoOtherMachineItsWork`, in `tests/sim/failover/uneven_test.cpp`. It shows that no sound machine loses its work, and not that the run comes back.

@@ -41,5 +41,5 @@ So it needs limits that hold while many networks are full. A log that sends to i
 
 - **The controller was first measured while it never ran.** Its period was a duration times an unsigned count, which made the test of whether it was due unsigned too. The figures above are of that build.
 - **To excuse all waits while any machine moves more than the account asks** blinded the rules for slow paths and disks: twelve simulated tests failed with it and the controller. Probably the coordinator's machine always does.
-- **The simulator's card is not fit for the trace.** With every card at 0.7 of what is needed the run made 0.39 of its rate, and 0.27 while a message passed the two cards one after the other. It needs a queue that never idles.
-- **One host with six cores is not either.** 21 machines fill them at 500 rounds/s, and what is then measured is the host.
+- **A wrong guess: that the simulator's card wasted capacity,** since with every card at 0.7 of what is needed the output made 0.39 of its rate. The cards did move 0.7; probably the feeds' logs took their full share of that. A message did pass the two cards one after the other, which gave 0.27, and no longer does.
+- **One host with six cores cannot replay the trace.** 21 machines fill them at 500 rounds/s, and what is then measured is the host.

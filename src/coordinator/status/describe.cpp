@@ -405,8 +405,10 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, steering.links(), plan.report_period());
   const Pace& pace = steering.pace();
   const double missing = steering.demand().missing();  // A feed may be late since its own machine is full.
-  status.overloaded = pace.is_scheduled() && pace.behind_for() > kOverloadAfter && pace.rate() > 0 &&
-                      (missing > 0 || (status.held_back_by && status.held_back_by->kind != "feed"));
+  // On full networks the nodes go in fits, and so seem on schedule for a moment now and then.
+  const bool lacks_capacity = missing > 0 && status.lag_s() > to_seconds(kOverloadAfter);
+  status.overloaded = lacks_capacity || (pace.is_scheduled() && pace.behind_for() > kOverloadAfter && pace.rate() > 0 &&
+                                         status.held_back_by && status.held_back_by->kind != "feed");
   if (status.overloaded) status.missing_capacity = missing > 0 ? missing : pace.shortfall();
   status.cuts = cuts.directives();
   status.checkpoint = kForever;

@@ -84,10 +84,15 @@ TEST_P(FullNetworks, TheLossOfARackCostsNoOtherMachineItsWork) {
   cap_all(1 / 0.6);
   run_for(4s);
   for (std::size_t index = 0; index < 3; ++index) computer(index).cut_power();
-  run_for(15s);
+  run_for(1500ms);  // Each of the three may be missed in a step of its own.
+  const std::vector<MachineId> placement = cluster.plan().placement;
+  const Generation generation = cluster.plan().generation;
+  for (const MachineId id : placement)
+    ASSERT_TRUE(cluster.machine(cluster.plan().machines[id].name).computer().powered());
+  run_for(13500ms);
   EXPECT_THAT(called_down, testing::IsEmpty());
   EXPECT_THAT(cluster.map().stragglers, testing::IsEmpty());
-  EXPECT_LE(cluster.plan().generation, 3U);  // The three may be missed in two steps.
+  EXPECT_EQ(cluster.plan().generation, generation);
 }
 
 TEST_P(FullNetworks, UnderOverloadNothingMovesAndStatusSaysHowMuchIsMissing) {
