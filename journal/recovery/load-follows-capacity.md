@@ -31,11 +31,25 @@ That build had other changes too, and the rule for laggards was off in it. So th
 
 It moved shards off a full machine by successors, and then the cheapest nodes whose move made the slowest machine 15% faster, once the run had lost half a patience. In the simulator, with 18 feeds on 21 machines:
 
-- On the trace of real machines it moved the feeds of the slow ones within 4 s, in both seeds. Those runs were not seen to their ends.
-- After the loss of a rack, with all cards alike, it moved feeds six times in 17 s, and the run ended 30 s behind. A machine that waits for full peers seems to have a low limit of its own, and each move makes more peers full.
-- It did not relieve the slow card of a run with no schedule, as the rule for laggards does.
+| 90 s of the trace of real machines, two seeds | seconds behind at the end | rewinds | machines called down |
+|---|---|---|---|
+| only the rules for sick machines, with no excuse for a backlog and no rule for laggards | 65.7; 37.7 | 11; 5 | 7; 3 |
+| the controller, and the excuse | 37.8; 10.0 | 3; 4 | 2; 2 |
 
-So it needs limits that hold while many networks are full. A log that sends to its quickest members was not built.
+The aim is under 1 s, so both miss it. The caps began after the first placement, so placing by measured speeds has no part in either row.
+
+- In the seed that was traced, two feeds moved 4 s after the caps began, and the run then kept its rate until a machine slumped 45 s later. That machine's gauge showed no limit in the 3 s before a rule for sick ones relieved it.
+- After the loss of a rack, with all cards alike, it moved feeds six times in 17 s, and the run ended 30 s behind. Some machines showed limits of under half what they had just delivered, probably since they waited for full peers.
+  With no move of a node for 45 s after a loss, it moved only shards, and two sound machines were then relieved.
+- With it, the older tests of slow machines pass without the rule for laggards.
+
+So it needs limits that show sooner, and that hold while many networks are full. A log that sends to its quickest members was not built.
+
+## Left
+
+- **That a run comes back from the loss of a rack is not shown.** Without the controller, the simulated one had fallen to half its rate 14 s after the loss, though nobody was blamed. Real processes were last tried before the excuse worked, and were 14 s behind.
+- The excuse ends once the run is steady, while repair may still fill the networks. With no schedule, catching up raises the usual rate, so the excuse lasts its whole minute.
+- A measured disk is shown as headroom, and is not priced.
 
 ## What went wrong
 
