@@ -932,6 +932,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2721: A guest with no end made only flags after its `--days`](bugs/2721-endless-guest-outlasts-its-delay-model.md)
 - [2740: A layout's delays were named, and not applied](bugs/2740-layouts-delay-is-not-applied.md)
 - [2760: A trunk refused long messages of packed frames](bugs/2760-long-packed-messages-are-refused.md)
+- [2761: Cuts stayed sparse long after a string of rewinds](bugs/2761-cuts-stay-sparse-after-a-rewind.md)
 - [2680: A stop dropped the last samples that had been heard](bugs/2680-stop-drops-the-last-samples.md)
 - [2681: A machine that was down was unlisted before its successor had any samples](bugs/2681-unlisted-before-its-successor-has-samples.md)
 - [2682: A failed run was resumed by the write that trimmed its input](bugs/2682-resumed-as-its-input-is-trimmed.md)

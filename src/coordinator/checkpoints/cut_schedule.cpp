@@ -55,7 +55,7 @@ void CutSchedule::note(Time now, const Reading& reading, double scheduled_rate) 
   const auto [then, before] = *std::exchange(sample_, std::pair(now, reading));
   rate_ = static_cast<double>(reading.front - std::min(reading.front, before.front)) / to_seconds(now - then);
   on_track_ = true;
-  if (reading.back > before.back) fruitless_ += now - then;
+  if (reading.back > std::max(before.back, sparse_until_)) fruitless_ += now - then;
   if (reading.done > before.done) fruitless_ = {};
 
   const double ideal = ideal_period(rate_ < kCatchingUp * scheduled_rate ? std::min(rate_, scheduled_rate) : rate_);
@@ -65,6 +65,7 @@ void CutSchedule::note(Time now, const Reading& reading, double scheduled_rate) 
     changed_at_ = now;
   } else if (ratio < 1 / kTolerance && now - *changed_at_ >= interval_) {
     period_ /= 2;
+    sparse_until_ = reading.front;
     changed_at_ = now;
   }
 }

@@ -32,10 +32,13 @@ class CutSchedule {
   // Gives the first period. `notice` is how long the nodes may go without a directive, and `load_bytes` a CutLoad.
   void expect(double rate, Duration notice, std::uint64_t load_bytes = 0);
   void note(Time now, const Reading& reading, double scheduled_rate);
-  // The front will jump, which says nothing of the rate.
+  // The front will jump, which says nothing of the rate. Nor do the cuts that a rewind spoils say that they came too
+  // fast.
   void lose_track() {
     sample_.reset();
     on_track_ = false;
+    fruitless_ = {};
+    sparse_until_ = 0;
   }
   // Whether the rate has been measured since then.
   bool on_track() const { return on_track_; }
@@ -51,7 +54,8 @@ class CutSchedule {
   Round period_ = 0;
   std::optional<Time> changed_at_;  // Nothing while the period is a guess.
   std::optional<std::pair<Time, Reading>> sample_;
-  Duration fruitless_{};  // For how long all nodes have moved, with no cut done.
+  Duration fruitless_{};    // For how long all nodes have moved, with no cut done.
+  Round sparse_until_ = 0;  // The first nodes had passed this when the period last fell.
   double rate_ = 0;
   bool on_track_ = false;
 };

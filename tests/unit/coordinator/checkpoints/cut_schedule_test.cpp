@@ -49,6 +49,27 @@ TEST_F(CutPeriod, GrowsWhileCutsComeToNothing) {
   EXPECT_EQ(schedule.period(), 4096U);
 }
 
+// Bug: 2761
+TEST_F(CutPeriod, ForgetsTheCutsThatARewindSpoiled) {
+  run_for(4s, 20'000, false);
+  schedule.lose_track();
+  run_for(600ms, 0, false);
+  run_for(200ms, 20'000, false);
+  EXPECT_EQ(schedule.period(), 4096U);
+}
+
+// Bug: 2761
+TEST_F(CutPeriod, StaysWhileTheFirstShortOnesCrossADeepGraph) {
+  run_for(4s, 20'000, false);
+  const Round sparse_end = reading.front += 100'000;
+  for (reading.done = reading.back; reading.back < sparse_end; now += 100ms) {
+    schedule.note(now, reading, 20'000);
+    reading.front += 2000;
+    reading.back += 2000;
+  }
+  EXPECT_EQ(schedule.period(), 4096U);
+}
+
 TEST_F(CutPeriod, LeavesFewBetweenTheEndsOfADeepGraph) {
   CutSchedule deep(49'152, 0, 150ms);
   deep.expect(1000, 75ms);
