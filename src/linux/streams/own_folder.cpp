@@ -48,6 +48,10 @@ OwnFolder::OwnFolder(RunId run, LogId feed, const std::string& meaning, std::uin
   }
 }
 
+OwnFolder::~OwnFolder() {
+  if (is_spent_) remove();
+}
+
 void OwnFolder::take_in_spool(StreamId stream) const {
   if (!is_new_) return;
   for (const fs::path& spool : own_folders_of(run_, feed_)) {
@@ -62,6 +66,7 @@ void OwnFolder::take_in_spool(StreamId stream) const {
 }
 
 void OwnFolder::remove() {
+  is_spent_ = true;
   std::error_code ignored;
   fs::remove_all(path(), ignored);
 }

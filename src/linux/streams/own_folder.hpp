@@ -15,17 +15,20 @@ class OwnFolder {
   // Takes over from a receiver that has ended, if there is one. `meaning` is all that decides which bytes the packets
   // give. Throws Failure.
   OwnFolder(RunId run, LogId feed, const std::string& meaning, std::uint64_t random);
+  ~OwnFolder();
 
   const std::filesystem::path& path() const { return folder_->path(); }
   // Moves the pieces of an earlier release's spool into that stream, which has yet to be opened.
   void take_in_spool(StreamId stream) const;
-  void remove();  // The last call, once nothing uses it.
+  // The last call. What its users' threads are still writing goes when it is destroyed, so it must outlive them.
+  void remove();
 
  private:
   RunId run_;
   LogId feed_;
   std::string meaning_;  // As pieces of spools have it in their names.
   bool is_new_ = false;
+  bool is_spent_ = false;
   std::optional<Folder> folder_;
 };
 
