@@ -117,7 +117,7 @@ void VdifConverter::vouch() const {
         *round));
   }
   if (!options_.vouches_below && !done() && !held_.empty())
-    throw BadInput(doubt_about_last_stamp(next_, held_end(), options_.round_bytes));
+    refuse(doubt_about_last_stamp(next_, held_end(), options_.round_bytes));
   if (const Round last = next_ / options_.round_bytes;
       next_ % options_.round_bytes != 0 || (!done() && !held_.empty())) {
     throw BadInput(

@@ -19,6 +19,7 @@ Outcome convert(const radio::VdifOptions& options, ByteView bytes, std::size_t p
     for (std::size_t at = 0; at < bytes.size(); at += piece)
       converter.push(bytes.subspan(at, std::min(piece, bytes.size() - at)));
     converter.finish();
+    converter.vouch();
     TL_ASSERT(outcome.feed.size() % options.round_bytes == 0);
     TL_ASSERT(!options.until || outcome.feed.size() == (*options.until - options.from) * options.round_bytes);
   } catch (const BadInput& error) {
