@@ -41,4 +41,6 @@ Of 170 cases with real receivers, 165 passed at the first try.
 | 2 Gbit/s, one run | 38%, no loss | 78%, and the kernel dropped 27,003 packets of 183,552 |
 
 That cluster was about a second behind, so much of the stream went to the disk and back, on the receiver's one core. Those threads were the largest part of a profile.
-We had taken the service's one second for granted. A volunteer now shelves after half of `--hold`, as the spool did. It has not been timed since.
+We had taken the service's one second for granted. A volunteer now shelves after half of `--hold`, as the spool did.
+
+On a quiet host, at 2 Gbit/s for 8 s, it then lost no packet in five runs, and took 51 to 55% of a core and 1.0 GB. One run of 0327ea23 took 34% and 0.3 GB.

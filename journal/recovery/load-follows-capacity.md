@@ -43,7 +43,8 @@ The aim is under 1 s, so both miss it. The caps began after the first placement,
   With no move of a node for 45 s after a loss, it moved only shards, and two sound machines were then relieved.
 - With it, the older tests of slow machines pass without the rule for laggards.
 
-So it needs limits that show sooner, and that hold while many networks are full. A log that sends to its quickest members was not built.
+On [real machines](../frames/balancing-on-real-machines.md) it gained nothing. `experiments/balance` has it, and an unmeasured change that makes repair give way.
+It needs limits that show sooner, and that hold while many networks are full. A log that sends to its quickest members was not built.
 
 ## Left
 
