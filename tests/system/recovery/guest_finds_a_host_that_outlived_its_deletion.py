@@ -36,6 +36,8 @@ with GuestLab() as c:
     c.record("--rate", 2000, "--machines", 3)
     c.follow("core", "--to", 2000)
     c.feed_to(1000, "core")
+    # The output leads by a link's delay. A backup with some of that left to make would fork the guest.
+    c.must("read", "--run", "core", "out", "--follow", "--from", 1031, "--to", 1032)
     keep("backup")
     restart_from("backup", [])
     c.feed_to(2000, "core")
