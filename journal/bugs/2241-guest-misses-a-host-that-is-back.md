@@ -13,6 +13,9 @@ since a guest that went on in the other history may have read other input. To ke
 
 **Not changed.** If it is the guest that returns so, its pin on the host stays until the operator unpins it there. That keeps rounds, and loses none.
 
+**Left.** If the guest had rounds left to make when the backup was taken, both histories write them, and it forks although the bytes agree. Both versions are kept and can be read.
+The backup's version still takes its host for deleted, so it is neither audited nor made again. The test met that in one run of eight, and now takes its backup when all output is saved. No test shows it.
+
 **Test.** `tests/system/recovery/guest_finds_a_host_that_outlived_its_deletion.py`.
 
 **Found by** a tester of the operators' tools.
