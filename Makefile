@@ -4,7 +4,7 @@
 # make python     the Python package, in build/python
 # make quick      the unit tests, some seeds of the simulator, and observations through failures
 # make test       all tests; TESTS=regex picks some
-# make check      all tests, lint, the sanitizers and the fuzzers, side by side, as CI does
+# make check      all tests, lint, the sanitizers and the fuzzers, as CI does
 #                 STAGES="run-asan lint-c++" picks some of its stages, and STAGES=failed what failed last time
 # make format     rewrites the sources; `make lint` checks format, layers, clang-tidy, flake8 and mypy
 # make asan tsan  the unit tests under sanitizers, and under ASan a receiver, agents and a reader too
@@ -82,8 +82,9 @@ run-scripts:
 	$(STAGE_CTEST) --test-dir build --label-exclude unit --exclude-regex '^tidelock_tests_NOT_BUILT'
 run-unit:
 	$(STAGE_CTEST) --test-dir build/tests --label-regex unit
+# A simulated cluster has its own clock, so the timeout only ends a hang. Sanitizers make the longest nine times as slow.
 run-asan run-tsan: run-%:
-	$(STAGE_CTEST) --test-dir build-$*/tests --label-regex unit
+	$(STAGE_CTEST) --test-dir build-$*/tests --timeout 1800 --label-regex unit
 run-fuzz:
 	$(STAGE_CTEST) --test-dir build-fuzz --timeout 0 --label-regex fuzz
 

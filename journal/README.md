@@ -49,6 +49,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Feeds on slow paths, and the wait for a new head](recovery/slow-paths.md)
 - [Two readings of the clock: why no slow machine was relieved](recovery/two-readings-of-the-clock.md)
 - [Load follows capacity](recovery/load-follows-capacity.md)
+- [Repair goes after live frames](recovery/an-order-of-bytes.md)
 - [Replacing a coordinator sooner](recovery/replacing-a-coordinator-sooner.md)
 - [The disk stops the agent after a failed sync; its callers do not](recovery/failed-syncs.md)
 - [A shortage is waited out, unless the graph never started](recovery/shortages.md)
@@ -69,8 +70,11 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Quiet, deep links, and a few watchers](frames/quiet-deep-links.md), and [on real machines](frames/deep-links-on-real-machines.md), after [shallow ones](frames/shallow-links-on-real-machines.md)
 - [Faults on real machines](frames/faults-on-real-machines.md)
 - [Balancing on real machines](frames/balancing-on-real-machines.md)
+- [Where the time goes, on 75 machines and on 499](frames/where-the-time-goes.md)
+- [Four faults on real machines, and a node away from its head](frames/four-faults-on-real-machines.md)
 - [The whole array](frames/the-whole-array.md)
 - [Packing samples](frames/packing-samples.md)
+- [Narrow shards, and rarer syncs](frames/narrow-shards-and-rarer-syncs.md)
 - [One host, after the crew, the fixed cuts and the policy](frames/one-host-after-the-crew.md)
 - [The whole array on one host](frames/the-array-on-one-host.md)
 - [Catching up, and a machine's cost among many](frames/catching-up-and-growth.md)
@@ -123,6 +127,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [A stream is declared, and a jump must last](observatory/declared-streams.md)
 - [Frame numbers prove a rate, and a stream keeps to its hosts](observatory/proven-streams.md)
 - [A board is one feed, and a solution is part of the graph](observatory/a-board-is-one-feed.md)
+- [A trigger is the source of a small run](observatory/a-trigger-is-a-source.md)
 - [A stage in Python is a plugin that carries its text](observatory/stages-in-python.md)
 - [What a receiver cannot know](observatory/what-a-receiver-cannot-know.md)
 - [Bad frames and extended headers in VDIF](observatory/bad-vdif-frames.md)
@@ -932,7 +937,14 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2721: A guest with no end made only flags after its `--days`](bugs/2721-endless-guest-outlasts-its-delay-model.md)
 - [2740: A layout's delays were named, and not applied](bugs/2740-layouts-delay-is-not-applied.md)
 - [2760: A trunk refused long messages of packed frames](bugs/2760-long-packed-messages-are-refused.md)
+- [2900: `export --follow` handed over what was left of an archive](bugs/2900-export-hands-over-a-spent-archive.md)
+- [2905: `export --follow` with a later end kept its short pin](bugs/2905-export-keeps-a-short-pin.md)
+- [2950: after a switch, the old recording waited for later samples](bugs/2950-old-recording-waits-for-samples-from-after-the-switch.md)
+- [2951: the judge of racks missed a handover](bugs/2951-rack-judge-missed-a-handover.md)
+- [2952: an overload was shown late, or not at all](bugs/2952-overload-shown-late.md)
+- [2953: full networks made the coordinator hand over](bugs/2953-overload-deposed-the-coordinator.md)
 - [2761: Cuts stayed sparse long after a string of rewinds](bugs/2761-cuts-stay-sparse-after-a-rewind.md)
+- [2858: An order during a submission reaches only the old correlator](bugs/2858-order-during-a-submission-is-lost.md)
 - [2680: A stop dropped the last samples that had been heard](bugs/2680-stop-drops-the-last-samples.md)
 - [2681: A machine that was down was unlisted before its successor had any samples](bugs/2681-unlisted-before-its-successor-has-samples.md)
 - [2682: A failed run was resumed by the write that trimmed its input](bugs/2682-resumed-as-its-input-is-trimmed.md)
@@ -950,10 +962,35 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2664: One part's failure stopped the others, and the room to leave was stale after a boot](bugs/2664-a-failing-shelver-stops-the-receiver.md)
 - [2530: A recovery set sound machines aside, and never ended](bugs/2530-recovery-sets-sound-machines-aside.md)
 - [2620: A run's first placement was meant for other machines](bugs/2620-first-placement-for-other-machines.md)
-- [270: a follower ended short just after etcd was put back](bugs/270-follower-ends-short.md)
 - [2700: A receiver that a user started flagged what another held](bugs/2700-a-receiver-flags-what-another-holds.md)
 - [2701: SIGTERM dropped packets that had been heard](bugs/2701-sigterm-drops-waiting-packets.md)
 - [2702: A shared receiver never learnt the origin of a run that joined it](bugs/2702-a-shared-receiver-misses-an-origin.md)
 - [2703: Kept samples could not be put together with the log](bugs/2703-kept-samples-cannot-be-read.md)
 - [2640: A drain released the only copy of kept samples](bugs/2640-drain-released-kept-samples.md)
 - [2641: Samples were dropped within the bridge](bugs/2641-the-bridge-had-no-room.md)
+- [2901: etcd from before a change of key was called a wrong key](bugs/2901-snapshot-with-the-old-key.md)
+- [2902: `pause --undo` called agents unready that had gone on](bugs/2902-undo-calls-agents-unready.md)
+- [2904: `switch` refused a guest whose graph has no `start`](bugs/2904-switch-refuses-a-guest-with-no-start.md)
+- [2908: `export --follow` stopped at a folder that had lost its manifest](bugs/2908-export-stops-at-a-spent-folder.md)
+- [2909: `switch` resumed a recording that had ended](bugs/2909-switch-resumes-an-ended-run.md)
+- [2907: After a power cut a plugin's output waited for one machine that stayed off](bugs/2907-plugins-output-waits-after-a-power-cut.md)
+- [2970: Inherited orders replaced those of `--orders`](bugs/2970-inherited-orders-replace-a-file.md)
+- [2971: `submit --like` resumed a run with the other run's options](bugs/2971-like-resumes-with-anothers-options.md)
+- [2972: A second trigger removed kept pins](bugs/2972-a-trigger-removes-kept-pins.md)
+- [2973: A trigger passed off other antennas' dumps as its own](bugs/2973-a-trigger-passes-off-other-antennas.md)
+- [2974: The astronomers' key could use up a run's pins](bugs/2974-astronomers-use-up-the-pins.md)
+- [2975: `status` listed `--rate max --latency`, which `submit` refuses](bugs/2975-status-gives-a-latency-with-no-rate.md)
+- [2980: Restarting the receivers in turn flagged samples](bugs/2980-restarting-receivers-in-turn-flags-samples.md)
+- [2981: Part of a second is flagged when a feed's old head returns](bugs/2981-a-returning-head-flags-part-of-a-second.md)
+- [3010: The coordinator adds and drops a holder without end](bugs/3010-coordinator-adds-and-drops-a-holder-for-ever.md)
+- [3100: A feed's node falls behind while its head is on another machine](bugs/3100-node-away-from-its-head-falls-behind.md)
+- [2981: Part of a second was flagged when a feed's old head returned](bugs/2981-a-returning-head-flags-part-of-a-second.md)
+- [3200: A plain `read` gave up on an output that was still catching up](bugs/3200-read-gives-up-on-an-output-that-advances.md)
+- [3201: An agent's loop waited for the file system's journal, and for every core of the host](bugs/3201-agents-loop-waits-in-the-kernel.md)
+- [2985: A switch from a feed that waits flagged samples](bugs/2985-a-switch-from-a-waiting-feed-flags-samples.md)
+- [3000: A trigger skipped the bursts that it had pinned](bugs/3000-a-trigger-skips-what-it-pinned.md)
+- [3001: `export --follow` with the astronomers' key pinned for ever](bugs/3001-astronomers-follow-pins-for-ever.md)
+- [3002: An event that reached beyond the retention was never pinned](bugs/3002-a-long-event-is-never-pinned.md)
+- [3004: A trigger dumped into a folder of its own machine](bugs/3004-a-trigger-dumps-where-nobody-looks.md)
+- [3003: The next correlator dropped a calibration that came from `--orders`](bugs/3003-the-next-run-drops-first-orders.md)
+- [3005: A failed run gave up its input for a second's lack of room](bugs/3005-a-failed-run-trims-for-a-passing-fault.md)

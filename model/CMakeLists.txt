@@ -10,6 +10,7 @@ set(small_coded ${coded} -DROUNDS=1 -DSTALE=0)
 
 check_model(PromisesHoldForTwoOfTwo holds ${pair} -DROUNDS=3)
 check_model(PromisesHoldForTwoOfThree holds ${mirror})
+check_model(PromisesHoldForFiveWholeCopies holds -DK=1 -DW=4 -DN=5 -DROUNDS=1 -DSTALE=0)
 check_model(PromisesHoldForFiveShardsAndAStaleReport holds ${coded} -DROUNDS=1 -DSTALE=1)
 check_model(PromisesHoldForFiveShardsAndTwoRounds holds ${coded} -DSTALE=0 -DWITNESS_AT_ONCE)
 # It is among the longest tests, so it starts first.

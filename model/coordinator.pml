@@ -12,11 +12,11 @@
 #elif defined(BUG_EXPECT_ONLY_ONE_OLD_DISK)
 #define old (1 - decayed)
 #elif defined(BUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE)
-#define old (W - K - absent - decayed)
+#define old (FAULTS - absent - decayed)
 #elif defined(BUG_COUNT_ABSENCE_AS_A_LOSS)
-#define old (max(1, W - K - absent) - decayed)
+#define old (max(1, FAULTS - absent) - decayed)
 #else
-#define old (W - K - decayed)
+#define old (FAULTS - decayed)
 #endif
 
 #define denials(old_disks) (sure + unsure - min(unsure, max(old_disks, wiped)))
@@ -25,7 +25,7 @@
 #define needed_every_member false
 #else
 #define needed_every_member \
-  (K > 1 && unmarked - min(unmarked_restarted, max(W - K, new_disks)) >= VETO)
+  (K > 1 && unmarked - min(unmarked_restarted, max(FAULTS, new_disks)) >= VETO)
 #endif
 
 #ifdef BUG_TAKE_DECAY_FOR_A_TORN_WRITE

@@ -21,7 +21,12 @@
 #ifndef STALE
 #define STALE N /* How many members' reports may be out of date at once. */
 #endif
-#define FAULTS (W - K) /* Disks that turn old or empty, and records that decay. Crashes and absences have no limit. */
+/* Disks that turn old or empty, and records that decay. Crashes and absences have no limit. */
+#if W - K > 2
+#define FAULTS 2
+#else
+#define FAULTS (W - K)
+#endif
 #define HEAD 0
 
 /* A set of rounds is a bit mask. */

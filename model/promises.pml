@@ -30,8 +30,10 @@ inline check_the_copies() {
 /* Nor is a round sealed in that nobody can read, be it only one that was never acknowledged. */
 inline check_the_loss(is_lost) { promise(never_called_lost, !(is_lost)) }
 
-/* The seal waits only if too much has failed. With W - K absent, one member that has restarted is too much,
- * since its disk may be old. Rounds that can be read can be copied, so this is all that progress needs. */
-#define may_wait (!head_knows && (absent + faults > W - K || (absent == W - K && restarted > 0)))
+/* The seal waits only if too much has failed. With FAULTS absent, one member that has restarted is too much,
+ * since its disk may be old. Rounds that can be read can be copied, so this is all that progress needs.
+ * It never waits for as few absent members as the code has copies beyond those that it may lose. */
+#define may_wait \
+  (!head_knows && absent > W - K - FAULTS && (absent + faults > FAULTS || (absent == FAULTS && restarted > 0)))
 
 inline check_the_wait(waits) { promise(seal_goes_on, !(waits) || may_wait) }

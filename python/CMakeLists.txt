@@ -13,6 +13,12 @@ pybind11_add_module(_native MODULE EXCLUDE_FROM_ALL NO_EXTRAS ${native_sources})
 target_link_libraries(_native PRIVATE tidelock_linux)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET default)
 
+# build_plugin() links it into each plugin of stages in Python.
+add_library(python_stage STATIC EXCLUDE_FROM_ALL tidelock/python_stage.cpp)
+target_include_directories(python_stage PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(python_stage PRIVATE Python::Module)
+set_target_properties(python_stage PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET hidden)
+
 file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py tidelock/*.hpp)
 if(TIDELOCK_RADIO)
   set(radio ${PROJECT_SOURCE_DIR}/radio)
@@ -21,10 +27,10 @@ if(TIDELOCK_RADIO)
   target_compile_definitions(_native PRIVATE TIDELOCK_RADIO)
   target_link_libraries(_native PRIVATE tidelock_radio)
 endif()
-add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules} ${package} DEPENDS _native tidelock)
+add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules} ${package} DEPENDS _native python_stage tidelock)
 
 # Debian's Python looks here under both /usr and /usr/local.
 set(destination lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages/tidelock)
-install(TARGETS _native DESTINATION ${destination} OPTIONAL)
+install(TARGETS _native python_stage DESTINATION ${destination} OPTIONAL)
 install(DIRECTORY ${package}/ DESTINATION ${destination} OPTIONAL FILES_MATCHING PATTERN *.py PATTERN *.hpp
         PATTERN __pycache__ EXCLUDE)

@@ -14,8 +14,10 @@ embed_page(tidelock_radio array_page_files web)
 
 configure_file(stages/frames.hpp ${PROJECT_BINARY_DIR}/include/tidelock/radio/frames.hpp COPYONLY)
 configure_file(packets/packet_format.hpp ${PROJECT_BINARY_DIR}/include/tidelock/radio/packet_format.hpp COPYONLY)
+configure_file(correlator/events.hpp ${PROJECT_BINARY_DIR}/include/tidelock/radio/events.hpp COPYONLY)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DOCDIR}/radio PATTERN build EXCLUDE)
-install(FILES stages/frames.hpp packets/packet_format.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tidelock/radio)
+install(FILES stages/frames.hpp packets/packet_format.hpp correlator/events.hpp
+        DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tidelock/radio)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 target_sources(tidelock PRIVATE ${cli_sources})

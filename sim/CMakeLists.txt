@@ -31,6 +31,8 @@ add_test(NAME simulator_keeps_both_histories_of_a_host COMMAND tidelock_sim --sp
 set_tests_properties(simulator_keeps_both_histories_of_a_host PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_takes_no_sound_node_back COMMAND tidelock_sim --confined --seeds 100 --jobs 2)
 set_tests_properties(simulator_takes_no_sound_node_back PROPERTIES LABELS script PROCESSORS 2)
+add_test(NAME simulator_loses_no_sample_in_an_upgrade_or_a_switch COMMAND tidelock_sim --upgrades --seeds 60 --jobs 2)
+set_tests_properties(simulator_loses_no_sample_in_an_upgrade_or_a_switch PROPERTIES LABELS script PROCESSORS 2)
 
 # They are long, so they start before the scripts that take as many cores. tests/CMakeLists.txt gives those their cost.
 get_directory_property(tests TESTS)

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <CLI/CLI.hpp>
 #include <atomic>
 
 #include "cli/command_line.hpp"
@@ -12,6 +13,7 @@
 #include "guests/split_trial.hpp"
 #include "guests/trial.hpp"
 #include "operators/trial.hpp"
+#include "upgrades/trial.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -31,6 +33,7 @@ struct Options {
   bool guests = false;
   bool split = false;
   bool confined = false;
+  bool upgrades = false;
   bool verbose = false;
 };
 
@@ -45,32 +48,36 @@ struct Board {
   std::atomic<std::uint64_t> started;
   std::atomic<std::uint64_t> passed;
   std::atomic<std::uint64_t> failed;
+  std::atomic<std::uint64_t> traces;  // Their sum. A change that only saves time leaves it as it was.
   std::array<Worker, kMostJobs> workers;
 };
 
-// What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
-std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
-  if (options.samples) return run_samples_trial(seed, tally, options.verbose).violation;
-  if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose).violation;
-  if (options.split) return run_split_trial(seed, tally, options.verbose).violation;
-  if (options.guests) return run_guests_trial(seed, tally, options.verbose).violation;
-  if (options.confined) return run_confined_trial(seed, tally, options.verbose).violation;
-  if (options.sources) return run_sources_trial(seed, tally, options.verbose).violation;
-  if (options.analysts) return run_analysts_trial(seed, tally, options.verbose).violation;
-  if (options.operators) return run_operators_trial(seed, options.shifts, tally, options.verbose).violation;
+// Every eighth seed runs a second time, on crowded machines.
+Verdict try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (options.samples) return run_samples_trial(seed, tally, options.verbose);
+  if (options.racks) return run_racks_trial(seed, options.sources, tally, options.verbose);
+  if (options.split) return run_split_trial(seed, tally, options.verbose);
+  if (options.guests) return run_guests_trial(seed, tally, options.verbose);
+  if (options.upgrades) return run_upgrades_trial(seed, tally, options.verbose);
+  if (options.confined) return run_confined_trial(seed, tally, options.verbose);
+  if (options.sources) return run_sources_trial(seed, tally, options.verbose);
+  if (options.analysts) return run_analysts_trial(seed, tally, options.verbose);
+  if (options.operators) return run_operators_trial(seed, options.shifts, tally, options.verbose);
+  Verdict roomy;
   if (!options.only_crowded) {
-    std::string violation = run_trial(seed, false, tally, options.verbose).violation;
-    if (!violation.empty() || seed % 8 != 0) return violation;
+    roomy = run_trial(seed, false, tally, options.verbose);
+    if (!roomy.violation.empty() || seed % 8 != 0) return roomy;
   }
-  const std::string violation = run_trial(seed, true, tally, options.verbose).violation;
-  return violation.empty() ? "" : "when crowded, " + violation;
+  const auto [violation, trace] = run_trial(seed, true, tally, options.verbose);
+  return {violation.empty() ? "" : "when crowded, " + violation, roomy.trace + trace};
 }
 
 void work(const Options& options, Board& board, Board::Worker& self) {
   Tally tally;
   for (std::uint64_t next = 0; board.failed < options.most_failures && (next = board.started++) < options.seeds;) {
     self.seed = options.seed + next;
-    const std::string violation = try_seed(self.seed, options, tally);
+    const auto [violation, trace] = try_seed(self.seed, options, tally);
+    board.traces += trace;
     ++(violation.empty() ? board.passed : board.failed);
     if (!violation.empty()) fmt::print("seed {}: {}\n", self.seed, violation);
     std::fflush(stdout);
@@ -100,6 +107,7 @@ int hunt(const Options& options) {
     }
   }
   for (const auto& [what, count] : tally) fmt::print("{:>14} {}\n", count, what);
+  fmt::print("trace {:016x}\n", board.traces.load());
   fmt::print("{} seeds passed, {} failed\n", board.passed.load(), board.failed.load());
   return board.failed == 0 ? 0 : 1;
 }
@@ -126,6 +134,7 @@ int main(int argc, char** argv) {
   app.add_flag("--guests", options.guests, "Run a recording, and guests that follow its feeds");
   app.add_flag("--split", options.split, "Give a recording and its guests two histories, which then meet");
   app.add_flag("--confined", options.confined, "Strike a wide graph in fair weather; no sound node may go back");
+  app.add_flag("--upgrades", options.upgrades, "Pause for an upgrade, and switch to the next runs, under a fault");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

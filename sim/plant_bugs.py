@@ -271,10 +271,40 @@ CONFINED_BUGS = {
         "coordinator/nodes/survivors.cpp", "std::span(cells).subspan(1)", "std::span(cells).first(1)"),
 }
 
+UPGRADES_BUGS = {
+    "pause before every log has an end": (
+        "coordinator/runs/pause_keeper.cpp", "may_finish && awaited.empty()", "may_finish"),
+    "keep the logs closed for a command that has died": (
+        "coordinator/runs/pause_keeper.cpp", "return loop_.now() < wanted_until_;", "return wanted_until_ > Time{};"),
+    "a late copy of the request begins another pause": (
+        "coordinator/request_handler.cpp", "map.paused_at > request_.known", "false"),
+    "an agent serves during a pause": (
+        "cluster/pause.hpp", "if (record.phase == Phase::paused) return kIsPaused;", ""),
+    "an agent of the old release serves": (
+        "agent/session/vigil.cpp", "if (reason.empty()) return", "if (record.phase != Phase::paused) return"),
+    "end a pause without the new wire": (
+        "client/resumption.cpp", "next.wire_version = wire_version_;", ""),
+    "stop the old guest at once": (
+        "client/switch.cpp", "if (is_waiting_ || old.plan.failed()", "if (true || old.plan.failed()"),
+    "stop the old recording while an antenna lags": (
+        "client/switch.cpp", " || std::ranges::any_of(old.logs, lags)", ""),
+    "take a slow failover for a feed that waits": (
+        "client/switch.cpp", "order_.gives_up && recording_ && has_waiting_feed()",
+        "recording_ && has_waiting_feed()"),
+    "go over before the next recording can have the samples": (
+        "client/switch.cpp", "return logged(status(host_)) + lead_ + (is_waiting_ && all_wait_ ? 0 : rounds_of(kSecondsToListen));",
+        "return logged(status(host_)) - rounds_of(1);"),
+    "samples from after the switch wait for the old recording": (
+        "client/switch.cpp", "if (!is_waiting_) set_last_round();", ""),
+    "a next run has the default retention": (
+        "client/run_wishes.hpp", "retain.value_or(run.retain),", "retain,"),
+}
+
 # By the simulator's option for the trials that can show them.
 KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS,
          "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS, "--sources": SOURCES_BUGS,
-         "--racks": RACKS_BUGS, "--guests": GUESTS_BUGS, "--confined": CONFINED_BUGS}
+         "--racks": RACKS_BUGS, "--guests": GUESTS_BUGS, "--confined": CONFINED_BUGS,
+         "--upgrades": UPGRADES_BUGS}
 
 
 def misfits(root=ROOT):

@@ -13,7 +13,10 @@ include(GoogleTest)
 add_executable(tidelock_tests EXCLUDE_FROM_ALL)
 target_link_libraries(tidelock_tests PRIVATE tidelock_linux tidelock_simulator GTest::gmock GTest::gtest_main)
 target_include_directories(tidelock_tests PRIVATE .)
-gtest_discover_tests(tidelock_tests DISCOVERY_TIMEOUT 300 PROPERTIES LABELS unit)
+# These take minutes under ASan, so they start first. GoogleTest lists tests with parameters last.
+set(long "*/Groups.*:*/TwoGroups.*:*/Policy.*:DeepLinks.*:LargeRecords.*:ManyRuns.*:Hunt.*:TwoWings.*:Receiving.*")
+gtest_discover_tests(tidelock_tests DISCOVERY_TIMEOUT 300 TEST_FILTER "${long}" PROPERTIES LABELS unit COST 100)
+gtest_discover_tests(tidelock_tests DISCOVERY_TIMEOUT 300 TEST_FILTER "-${long}" PROPERTIES LABELS unit)
 
 # TSan can find nothing on one thread, so its build leaves out the tests that include nothing which starts another.
 function(add_unit_tests)

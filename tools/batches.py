@@ -22,7 +22,8 @@ INCLUDE_FOLDERS = [ROOT / name
                    for name in ("include", "src", "sim", "tests", "tests/fuzz", "stages", "", "build/include")]
 MOST_FILES = 10
 INCLUDE = re.compile(r'^#include "(.+)"', re.M)
-DIRECTIVE = re.compile(r"^(?:using namespace (?!std::)|#define |#pragma ).*", re.M)  # These reach the next file.
+# These reach the next file. The kernel's header for TCP cannot stand beside the C library's.
+DIRECTIVE = re.compile(r"^(?:using namespace (?!std::)|#define |#pragma |#include <linux/tcp).*", re.M)
 # The sources are formatted, so what is declared in a namespace begins a line.
 TYPE = re.compile(r"^(?:struct|class|union|enum(?: class)?|concept|using(?= \w+ =)) (\w+)", re.M)
 VALUE = re.compile(r"^(?!namespace|using|struct|class|enum|template)[a-zA-Z[][^\n(={]*?[ &*](\w+)(?: =|[({[;])", re.M)

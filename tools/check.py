@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""check.py JOBS [STAGE... | failed]: runs the stages of `make check` side by side, and prints what each took.
+"""check.py JOBS [STAGE... | failed]: runs the stages of `make check`, some side by side, and prints what each took.
 
 With no stage it runs them all. `failed` runs those that did not pass last time, and of their tests only the ones
 that failed. A failure holds up only the stages that need what it should have built. Logs are in build/check."""
@@ -31,22 +31,24 @@ class Stage:
     after: str = ""  # A stage that it merely waits for, so that they do not crowd the memory or the cores.
 
 
-# A stage names only stages above it. The scripts use under half the cores, so two queues of compilers run beside them,
-# with too few jobs to fill the rest. Unit tests and fuzzers wait for the scripts. See journal/testing/a-shorter-ci.md.
+# A stage names only stages above it. The scripts have the host to themselves, since even a compiler of idle priority
+# shares their disk and their physical cores. Two queues of compilers follow. clang-tidy holds nothing up, so it comes
+# last and fills the gaps. See journal/testing/a-shorter-ci.md.
+SCRIPTS = "run-scripts"
 STAGES = [
     Stage("build-program", TIMED, 1),
-    Stage("run-scripts", TIMED, 1, needs="build-program"),
+    Stage(SCRIPTS, TIMED, 1, needs="build-program"),
     Stage("lint-text", LOW, 0),
-    Stage("build-asan", IDLE, 7 / 32, after="build-program"),
-    Stage("build-live", IDLE, 7 / 32, needs="build-asan"),
+    Stage("build-asan", IDLE, 3 / 4, after=SCRIPTS),
+    Stage("build-live", IDLE, 1 / 2, needs="build-asan"),
     Stage("run-live", TIMED, 1 / 8, needs="build-live"),
-    Stage("lint-c++", IDLE, 7 / 32, after="build-live"),
-    Stage("build-unit", IDLE, 6 / 32, needs="build-program"),
-    Stage("build-tsan", IDLE, 6 / 32, after="build-unit"),
-    Stage("build-fuzz", IDLE, 6 / 32, after="build-tsan"),
-    Stage("run-asan", LOW, 3 / 4, needs="build-asan", after="run-scripts"),
-    Stage("run-unit", LOW, 1 / 8, needs="build-unit", after="run-scripts"),
-    Stage("run-tsan", TIMED, 1 / 8, needs="build-tsan", after="run-scripts"),
+    Stage("build-tsan", IDLE, 1 / 2, after="build-live"),
+    Stage("lint-c++", IDLE, 3 / 4, after="build-tsan"),
+    Stage("build-unit", IDLE, 1 / 2, needs="build-program", after=SCRIPTS),
+    Stage("build-fuzz", IDLE, 1 / 2, after="build-unit"),
+    Stage("run-asan", LOW, 3 / 4, needs="build-asan"),
+    Stage("run-unit", LOW, 1 / 8, needs="build-unit"),
+    Stage("run-tsan", TIMED, 1 / 8, needs="build-tsan", after="lint-c++"),  # Its crowds pin their threads.
     Stage("run-fuzz", TIMED, 1 / 8, needs="build-fuzz", after="run-tsan"),
 ]
 

@@ -16,6 +16,7 @@ import audit
 import check
 import network
 import strikes
+import times
 import trial
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -71,6 +72,10 @@ def main():
     command.add_argument("strikes", nargs="+", metavar="NAME@UNIX_TIME")
     command.add_argument("--seconds", type=float, default=20, help="that each lasted")
     command.set_defaults(action=strikes.run)
+
+    command = commands.add_parser("times", help="where a trial's time went")
+    command.add_argument("result", type=Path)
+    command.set_defaults(action=times.run)
 
     command = commands.add_parser("audit", help="one run flat out, and then audits of it, on a fresh cluster")
     add_trial_options(command, "audit")

@@ -5,6 +5,7 @@ repeats a frame for eight million rounds, and a frame in the wrong round changes
 """
 import os
 import random
+import re
 import statistics
 import tomllib
 
@@ -32,9 +33,19 @@ def splice(pool_fd: int, pipe: int, offset: int, count: int) -> int:
     return offset
 
 
+def without_further_links(graph_text: str) -> str:
+    """Only each node's first stays. A corner turn's would take every host many seconds to parse."""
+    tables = re.split(r"^(?=\[\[)", graph_text, flags=re.MULTILINE)
+    firsts: dict[str, str] = {}
+    for table in tables:
+        writer = table.startswith("[[link]]") and re.search("^from *=.*", table, re.MULTILINE)
+        firsts.setdefault(writer[0] if writer else table, table)
+    return "".join(firsts.values())
+
+
 def frame_sizes(graph_text):
     """Of the graph's feeds, and of its outputs, by name."""
-    graph = tomllib.loads(graph_text)
+    graph = tomllib.loads(without_further_links(graph_text))
     default = graph.get("defaults", {}).get("frame", 4096)
     ports = {port["from"]: port.get("frame", default) for port in graph.get("link", []) + graph["output"]}
     return ({node["name"]: ports[node["name"]] for node in graph["node"] if node["stage"] == "input"},

@@ -29,9 +29,8 @@ def clocks(trace_text, status):
             "states": collections.Counter(node.get("clock", "") for node in status["nodes"])}
 
 
-def least_delay(graph_text, output):
-    """Round r of the feeds first shows in this much later a round of the output."""
-    graph = tomllib.loads(graph_text)
+def least_delays(graph: dict) -> dict[str, int]:
+    """By node: round r of the feeds first shows in this much later a round."""
     usual = graph.get("defaults", {}).get("delay", 32)
     readers = {link["to"] for link in graph.get("link", [])}
     delays, before = {node["name"]: math.inf if node["name"] in readers else 0 for node in graph["node"]}, None
@@ -39,7 +38,12 @@ def least_delay(graph_text, output):
         before = dict(delays)
         for link in graph.get("link", []):
             delays[link["to"]] = min(delays[link["to"]], delays[link["from"]] + link.get("delay", usual))
-    return next(delays[each["from"]] for each in graph["output"] if each["name"] == output)
+    return delays
+
+
+def least_delay(graph_text, output):
+    graph = tomllib.loads(graph_text)
+    return next(least_delays(graph)[each["from"]] for each in graph["output"] if each["name"] == output)
 
 
 def latencies_ms(reader, schedule, lead):

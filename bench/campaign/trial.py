@@ -13,6 +13,7 @@ import time
 import noise
 import pacing
 import report
+import samples
 import source
 import usage
 from antenna import STEP_S, Antenna
@@ -71,7 +72,7 @@ class Trial(Host):
         return [self.options.tidelock, *map(str, words), "--etcd", self.etcd, "--key", self.options.key]
 
     def status(self, *options, links=False):
-        options += ("--no-links",) * (self.has_many_links and not links)
+        options += ("--no-links",) * (self.has_many_links and not links and "--no-links" not in options)
         return json.loads(subprocess.check_output(self.tidelock("status", "--json", *options)))
 
     def start_agent(self, *options):
@@ -121,11 +122,12 @@ class Trial(Host):
                     for name, sender in orders["senders"].items() if sender == self.me]
         freezes = [freeze for freeze in orders["freezes"] if freeze["machine"] == f"m{self.me}"]
         threading.Thread(target=pacing.inflict, args=[freezes], daemon=True).start()
+        sampler = samples.HostSampler(self.hosts, self.dir, schedule.start, schedule.end)
         spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
         acks = [(second, round(gap, 3), round(wait, 3)) for antenna in antennas for second, (gap, wait) in antenna.worst.copy().items()]
-        self.post(f"{run}/figures/{self.me}", spent | {"waits_ms": waits, "acks": acks})
+        self.post(f"{run}/figures/{self.me}", spent | {"waits_ms": waits, "acks": acks, "samples": sampler.result()})
 
     def lead(self):
         if not self.options.victim_coordinates:
@@ -160,8 +162,8 @@ class Trial(Host):
         self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders, "freezes": freezes})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
-        events = []
-        threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
+        events, looks = [], []
+        threading.Thread(target=self.look_on, args=[events, looks, schedule, list(readers.values())], daemon=True).start()
         if not schedule.rate:
             threading.Thread(target=self.tell_progress, args=[readers.values(), schedule.end], daemon=True).start()
         sleep_until(schedule.counted_from)
@@ -184,7 +186,7 @@ class Trial(Host):
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "remote": self.options.remote, "senders": senders, "machines": machines, "status": status,
-                  "start": schedule.start, "arrivals": slowest.arrivals, "events": events,
+                  "start": schedule.start, "arrivals": slowest.arrivals, "events": events, "looks": looks,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
         result["clocks"] = pacing.clocks(trace_path.read_text(), status)
         if schedule.rate:
@@ -198,12 +200,14 @@ class Trial(Host):
             with contextlib.suppress(SystemExit):
                 yield self.wait_for(f"{run}/figures/{machine}", max(0.1, until - time.time())) | {"host": machine}
 
-    def gather_events(self, events, until):
-        """Status keeps only the latest."""
-        while time.time() < until:
-            time.sleep(5)
+    def look_on(self, events: list, looks: list, schedule: Schedule, readers: list[Reader]) -> None:
+        """Status keeps only the latest events."""
+        while time.time() < schedule.end:
+            time.sleep(samples.PERIOD_S)
             with contextlib.suppress(subprocess.CalledProcessError):
-                events += [event for event in self.status()["events"] if event not in events]
+                status = self.status("--no-links")
+                events += [event for event in status["events"] if event not in events]
+                looks.append(samples.look_at(status, schedule.start, [reader.rounds() for reader in readers]))
 
     def tell_progress(self, readers, until):
         addresses = [(socket.gethostbyname(self.hosts[machine]), self.port(machine, 1)) for machine in self.machines]

@@ -36,7 +36,8 @@ class Run:
         self.size, self.feeds, self.outputs = graph["defaults"]["frame"], truth.feeds(graph), truth.outputs(graph)
         self.logs = self.feeds + self.outputs
         self.seen, self.followed = dict.fromkeys(self.logs, 0), dict.fromkeys(self.logs, 0)  # Confirmed to anybody; given to its steady follower.
-        self.retired = False  # Its steady load has ended.
+        self.retired = self.moody = False  # Its steady load has ended; its stage crashes at times.
+        self.words, self.feed_from = [], 0  # What resumes a guest, and where its own feed begins.
         self.streams, self.quiet, self.pins, self.options = {}, set(), {}, []
         self.began, self.last, self.status, self.hex, self.retain, self.host, self.live = time.time(), None, None, None, None, None, False
         self.file = lab.world.root / f"{self.id}.toml"
@@ -44,7 +45,7 @@ class Run:
         lab.world.note("run", run=self.id, name=name, graph=graph, of=of and of.id, first=first, **more)
 
     def stream(self, feed, kind="feed"):
-        stream = os.urandom(8).hex()
+        stream = (truth.QUIET + "flat" * (kind != "rival")) * self.lab.packs + os.urandom(8).hex()
         self.lab.world.note("stream", run=self.id, log=feed, stream=stream, kind=kind)
         return stream
 
@@ -60,6 +61,7 @@ class Lab:
         self.world, self.seed, self.ids, self.threads = world, seed, itertools.count(), []
         self.clients, self.troubled = set(), 0  # Processes; and when a fault last began or ended.
         self.runs, self.kept = [], []  # Those under steady load; and all that must be whole at the end.
+        self.packs, self.latency = False, None  # Whether feeds have samples that shrink; what runs ask for.
         self.ending = self.ended = self.held = self.steady = False  # No new work; no work; clients are shut out; they are not restarted.
 
     def thread(self, name, work, *more, steady=False):
@@ -105,7 +107,7 @@ class Lab:
         code, _ = process.wait(), errors.seek(0)
         result = {"code": code, "why": why if code == -9 else None, "err": errors.read().decode(errors="replace")[-1500:], "reached": reached,
                   "out": len(out) if verb == "read" else json.loads(out) if code == 0 and "--json" in words else out.decode(errors="replace")}
-        if verb == "status" and code == 0: result["out"]["events"] = result["out"].get("events", [])[-2:]
+        if verb == "status" and code == 0: result["out"]["events"] = result["out"].get("events", [])[-meta.get("events", 2):]
         world.note("exit", id=id, **result)
         return types.SimpleNamespace(**result, id=id)
 
@@ -130,7 +132,9 @@ class Lab:
 
     def submit(self, run, rounds=None, retain=None, rate=None, pacing="elastic", insist=True, words=(), digits=0, **more):
         options = {"rounds": rounds, "retain": retain, "rate": rate, "pacing": pacing}
-        words = [*words, *(word for key, value in options.items() if value for word in (f"--{key}", str(value).zfill(digits * (key != "pacing"))))]
+        words = [*(words or run.words), *(word for key, value in options.items() if value for word in (f"--{key}", str(value).zfill(digits * (key != "pacing"))))]
+        if self.latency and rate != "max" and pacing == "elastic": words += ["--latency", self.latency]
+        words += ["--retain", "all"] * (not retain and bool(run.retain))  # Left out, it would stay as it is.
         run.retain, run.options = min(filter(None, (retain, run.retain)), default=None), options
         def attempt(): return run("submit", run.file, "--name", run.name, *words, **options, **more)
         return self.insist(attempt) if insist else attempt()
@@ -176,7 +180,7 @@ class Lab:
 
     def feeder(self, rng, run, log, stream, is_rival, roams):
         """It never resends what it saw acknowledged. A rival has other bytes than the first, and starts again from the log's end when it is refused."""
-        acked = 0
+        acked = run.feed_from
         while not self.ended and (run.last is None or run.seen[log] < run.last):
             burst, end, first, host = rng.choice([1, 1, 50, 300]), time.time() + rng.uniform(3, 40), run.seen[log] if is_rival else acked, run.host
             def due(): return 0 if log in run.quiet else run.last or run.due() // burst * burst
@@ -262,7 +266,7 @@ class Lab:
         while not self.ending:
             time.sleep(rng.uniform(.2, 1))
             run = rng.choice(self.runs * 3 + [run for run in self.kept if not run.of])
-            if run.of or not run.outputs or run.retired: continue  # Guests, recordings and failed runs have episodes of their own.
+            if run.of or not run.outputs or run.retired or run.moody: continue  # Guests, recordings and failed runs have episodes of their own.
             if run.live and run.retain and len(run.pins) < 3: self.pin(run, first := run.due() + 500, first + 900)
             spans = [span for span in run.pins.values() if span[1] <= run.saved()]
             if not run.retain and run.saved() > 1500: spans = [(first := rng.choice([0, rng.randrange(run.saved() - 1400)]), min(run.saved(), first + rng.choice([700, 1400, 6000])))]
@@ -290,18 +294,21 @@ class Lab:
         folder, to = self.world.root / f"archive{next(self.ids)}", None if not run.live and not run.retain else to
         words, meta = [folder, "--from", first, *["--to", to] * bool(to), *rng.choice([[], ["--quick"], ["--piece-mib", 1], ["--piece-mib", 1]])], {"first": first, "to": to}
         def spoil():
-            path = rng.choice(sorted(folder.glob("inputs/*/*.frames")))
+            path = rng.choice(sorted(folder.glob("inputs/*/*.[fp]?????")))
             data = bytearray(path.read_bytes())
             if data: data[rng.randrange(len(data))] ^= 4
             path.write_bytes(data)
         if rng.random() < .4:  # Interrupted, and damaged before it is resumed.
-            run("export", *words, **meta, cancel=lambda: any(folder.glob("inputs/*/*.frames")))
+            run("export", *words, **meta, cancel=lambda: any(folder.glob("inputs/*/*.[fp]?????")))
             if (folder / "manifest.json").exists(): shutil.rmtree(folder)
-            elif any(folder.glob("inputs/*/*.frames")): spoil()
+            elif any(folder.glob("inputs/*/*.[fp]?????")): spoil()
         if (result := run("export", *words, **meta)).code == 0:
             manifest = (folder / "manifest.json").read_bytes()
             series = json.loads(manifest)["series"]
-            fed = {log: truth.pack(truth.sums(b"".join(map(type(folder).read_bytes, sorted(folder.glob(f"inputs/{log}/*.frames")))), run.size)) for log in run.feeds}
+            def stored(log):
+                if any(folder.glob(f"inputs/{log}/*.packed")): return sp.run([TIDELOCK, "read", "--archive", folder, "--feed", log], capture_output=True, check=True).stdout
+                return b"".join(map(type(folder).read_bytes, sorted(folder.glob(f"inputs/{log}/*.frames"))))
+            fed = {log: truth.pack(truth.sums(stored(log), run.size)) for log in run.feeds}
             self.world.note("archive", id=result.id, hash=hashlib.sha256(manifest).hexdigest(), series=series, fed=fed)
             run("audit", folder, at=[], archive="sound")
             start = max(series[f"outputs/{log}.frames"]["first"] for log in run.outputs)

@@ -169,9 +169,12 @@ class Guests(Mishaps):
         run = Run(lab, name := self.name("failing"), crashing_graph(rng, name, size), crashes=True)
         self.start(run, retain=2 * truth.CRASH)
         run.logs, run.streams["a"] = run.feeds, run.stream("a")
+        # Until it has failed, it may rightly trim.
+        run.due = lambda: min(Run.due(run), 2 * truth.CRASH - 1)  # type: ignore[assignment]
         lab.thread(f"{run.id}/a", lab.feeder, run, "a", run.streams["a"], False, False, steady=True)
         lab.thread(f"{run.id}/follow", lab.follower, run, "a", steady=True)
         self.await_status("failed-logs", run, lambda status: status["state"] == "failed")
+        del run.due
 
         def logs_on() -> None:
             target = run.due() + RATE

@@ -31,7 +31,7 @@ class Judge:
         self.intrusions = [call for call in self.calls.values() if call.key]
         self.statuses = [call for call in self.each("status") if call.code == 0 and call.run]
         self.confirm(), self.find_input(), self.find_output()
-        for judge in (self.feeding, self.reading, self.watching, self.disks, self.ordering, self.rerunning, self.living): judge()
+        for judge in (self.feeding, self.reading, self.watching, self.disks, self.racks, self.confining, self.ordering, self.rerunning, self.living): judge()
 
     def check(self, rule, ok, evidence, count=1):
         self.seen[rule] += count
@@ -60,12 +60,6 @@ class Judge:
 
     def sent(self, run, log, t): return max([end for call in self.each("feed", run) if call.log == log for at, end in call.sent if at < t], default=0)
 
-    def may_be_hidden(self, run, call, log, end):
-        """Whether a fault may have kept a status from counting a log up to there: it names a problem, the input had been sent, the rounds were confirmed later, and they are at most a second's, since counts go to etcd that often."""
-        lead = 0 if log in run.feeds else sum(link["delay"] for link in run.graph.get("link", []))
-        sent = max([self.sent(run.run, feed, call.end) for feed in ([log] if log in run.feeds else run.feeds)], default=0)
-        return bool(call.out["problems"] and self.during(call, grace=0)) and end <= min(sent + lead, self.confirmed(run.run, log, math.inf), self.confirmed(run.run, log, call.end + .001) + run.graph["rate"])
-
     # The right bytes
 
     def block(self, stream, size, index): return truth.sums(truth.frames(stream, index * 256, index * 256 + 256, size), size)
@@ -78,8 +72,8 @@ class Judge:
             call = self.calls[archive.id]
             for log, sums in archive.fed.items():
                 archived[call.run, log].append((call, Event(first=archive.series[f"inputs/{log}.frames"]["first"], sums=truth.unpack(sums))))
-        for run in (run for run in self.runs.values() if not run.of):
-            for log in run.feeds:
+        for run in self.runs.values():
+            for log in run.own or [] if run.of else run.feeds:
                 owner, streams = {}, [event.stream for event in self.of["stream"] if (event.run, event.log) == (run.run, log)]
                 for call in (call for call in self.each("feed", run.run) if call.log == log and call.acks):
                     rounds = range(call.first, min(call.acks[-1][1], call.sent[-1][1] if call.sent else 0))
@@ -101,10 +95,10 @@ class Judge:
     def find_output(self):
         for run in (run for run in self.runs.values() if run.outputs):
             source = self.runs[run.of or run.run]
-            for call in (call for call in self.each("read", run.run) if run.guest and call.log in run.feeds):
+            for call in (call for call in self.each("read", run.run) if run.guest and call.log in run.feeds and call.log not in (run.own or [])):
                 self.right[run.run, call.log] = self.right[source.run, call.log]
                 for got in call.got: self.compare("guest-bytes", call, got)
-            known = {log: list(itertools.takewhile(bool, self.owners[source.run, log])) for log in run.feeds}
+            known = {log: list(itertools.takewhile(bool, self.owners[run.run if log in (run.own or []) else source.run, log])) for log in run.feeds}
             reach = truth.reach(run.graph, {log: len(owners) for log, owners in known.items()})
             reads = [(call, got) for call in self.each("read", run.run) if call.log in run.outputs for got in call.got]
             if not (rounds := min(max(reach.values()), max([self.confirmed(run.run, log, math.inf) for log in run.outputs]))): continue
@@ -179,14 +173,15 @@ class Judge:
                 rests = [rest for rest in self.rests(call.run) if rest[0] < call.end and rest[3] > call.t]
                 is_done = any(s.rounds and s.t < call.end and reached >= s.rounds for s in self.each("submit", call.run))
                 owed = min([to] + [self.confirmed(call.run, call.log, max(call.t, rest[0]) if is_feed else max(call.t, rest[2])) for rest in rests])
-                self.check("follow-whole", reached >= owed or is_done, short)
+                self.check("follow-failed" if run.crashes and not is_feed else "follow-whole", reached >= owed or is_done, short)
             if call.code == 0 and not is_feed and call.to is None and reached > call.first and not given_up:
                 for rest in self.rests(call.run):
                     if rest[1] < call.t and call.end < rest[2]: ends[call.run, call.log, rest[0]].setdefault(reached, call)
             trimmed = "trimmed" in (call.err or "") and any(submit.retain for submit in self.each("submit", call.run))
             if call.follow:
+                failed = run.crashes and not is_feed and call.code == 1 and "crashed" in call.err  # It may say so, rather than wait.
                 replaced = self.during(call, "partial") and call.code == 1
-                self.check("follow-goes-on", call.code == 0 or call.why or self.could_not_start(call) or trimmed or replaced, lambda: say(call))
+                self.check("follow-goes-on", call.code == 0 or call.why or self.could_not_start(call) or trimmed or replaced or failed, lambda: say(call))
             pinned = any(pin.code == 0 and pin.end < call.t and pin.first <= call.first and to <= pin.to for pin in self.each("pin", call.run))
             pinned = pinned and not self.each("unpin", call.run)
             if pinned and (call.code == 0 or trimmed): self.check("pin-keeps", not trimmed, lambda: say(call))
@@ -205,7 +200,11 @@ class Judge:
                 fed = min(self.sent(run.of, log, call.end) for log in run.feeds)
                 retain = min(submit.retain or math.inf for submit in self.each("submit", run.of))
                 self.check("falls-out-only-behind", (status.checkpoint or 0) + retain <= fed, lambda: f"{say(call)}: its checkpoint is {status.checkpoint}, of {fed} fed, retaining {retain}")
+                had = max(each.out["checkpoint"] or 0 for each in self.statuses if each.run == call.run)  # Once it is lost, status has none.
+                self.check("guest-stays", had + retain <= fed, lambda: f"{say(call)}: it had a checkpoint at {had}, of {fed} fed, retaining {retain}: {status.failure}")
             else: self.check("not-failed", status.state != "failed" or (run.crashes and "crash" in status.failure), lambda: f"{say(call)}: {status.failure}")
+            if run.guest and status.state == "running": self.check("guest-stays", True, "")
+            if run.guest and status.feeds_of: self.check("guest-span", all(log["first"] == run.first for log in status.outputs), lambda: f"{say(call)}: {status.outputs}, of a guest from {run.first}")
             self.check("right-run", status.name == run.name, lambda: f"{say(call)}: it describes {status.name}")
             for link, spec in zip(status.links, run.graph.get("link", [])):
                 self.check("bound", max(link["occupancy"], link["peak"]) <= link["bound"] == spec["bound"], lambda: f"{say(call)}: {link}")
@@ -213,7 +212,8 @@ class Judge:
             pacers = self.each("submit", run.of) if run.guest else submits  # A guest's rounds are due when its host's are.
             if pacers and all(s.rate != "max" and not s.unproven for s in pacers) and not self.of["begin"][0].skew:
                 due = max(run.first, max(s.rate or run.graph["rate"] for s in pacers) * (call.end - pacers[0].t) + 1)
-                self.check("schedule", all(node["round"] <= due for node in status.nodes), lambda: f"{say(call)}: round {status.round}, with {due:.0f} due")
+                later = {link["to"] for link in run.graph.get("link", []) if any("--latency" in s.words for s in submits)}  # They run ahead, as far as their links let them.
+                self.check("schedule", all(node["round"] <= due for node in status.nodes if node["name"] not in later), lambda: f"{say(call)}: round {status.round}, with {due:.0f} due")
             if status.state == "done":
                 rounds = {node["name"]: node["round"] for node in status.nodes}
                 self.check("node-rounds", status.problems or all(rounds[log["node"]] >= log["saved"] - 500 for log in status.outputs), lambda: f"{say(call)}: {rounds}, with {status.outputs[0]['saved']} saved")
@@ -235,7 +235,7 @@ class Judge:
                 retains = [s.retain for s in submits[max(settled, default=0):] if s.retain]
                 for log in logs(status).values():
                     if retains: may_trim[log.name] = max(may_trim[log.name], self.confirmed(run.run, log.name, call.end + .001) - min(retains))
-                    if not run.of: self.check("retains", log.first <= max(0, may_trim[log.name]) or bool(retains) and self.may_be_hidden(run, call, log.name, log.first + min(retains)), lambda: f"{say(call)}: {log.name} starts at {log.first} of {log.count}, retaining {retains}")
+                    if not run.of: self.check("retains", log.first <= max(0, may_trim[log.name]), lambda: f"{say(call)}: {log.name} starts at {log.first} of {log.count}, retaining {retains}")
                 if previous and previous.end < call.t and previous.out["rewinds"] == status.rewinds and not previous.out["problems"] and not status.problems and status.state == "running" and not from_folder:
                     early, late = ({node["name"]: node["round"] for node in each["nodes"]} for each in (previous.out, status))
                     for link in (link for link in run.graph.get("link", []) if late[link["to"]] > rewound[link["to"]]):  # Else it is a mark from before a rewind.
@@ -256,11 +256,11 @@ class Judge:
 
     def disks(self):
         machines = self.of["begin"][0].machines
-        for census in self.of["census"]:
+        for census in (census for census in self.of["census"] if census.why != "racks"):
             run, span = self.runs[census.run], Event(t=census.began, end=census.t)
             harm = [f for f in self.faults if f.t < census.began and (f.silent or f.kind in ("old disk", "empty disk", "drain", "shifts"))]
             later = next((logs(call.out) for call in self.statuses if call.run == run.run and call.t > census.t and call.out["nodes"]), None)
-            for log in run.outputs if run.of else run.feeds + run.outputs:
+            for log in run.outputs + (run.own or []) if run.of else run.feeds + run.outputs:
                 trims = any(submit.retain for submit in self.each("submit", run.run))
                 if trims and not later: continue
                 first, end = later[log].first if trims else run.first, self.confirmed(run.run, log, census.began)
@@ -281,6 +281,43 @@ class Judge:
             for event in (event for event in self.of["folders"] if event.t > call.end + 20 and self.of["end"] and all(wait.ok for wait in self.of["wait"])):
                 left = [machine for machine, runs in event.logs.items() if call.hex in runs]
                 self.check("frees-room", not left, lambda: f"{say(call)}: at {event.t} s {left} still had its logs")
+
+    def layout(self, t, end):
+        """The racks, unless they were being changed."""
+        if not self.during(Event(t=t, end=end), "move racks", 0): return next((event for event in reversed(self.of["racks"]) if event.t <= t), None)
+
+    def racks(self):
+        for census in (census for census in self.of["census"] if census.why in ("racks", "blackout")):
+            if not (layout := self.layout(census.began, census.t)): continue
+            run, trims = self.runs[census.run], any(submit.retain for submit in self.each("submit", census.run))
+            later = next((logs(call.out) for call in self.statuses if call.run == run.run and call.t > census.t and call.out["nodes"]), None)
+            harm = [f.t for f in self.faults if f.t < census.began - .5 and (f.silent or f.kind in ("old disk", "empty disk"))] + [layout.t] * (not layout.from_start)
+            for log in (run.outputs + (run.own or []) if run.of else run.feeds + run.outputs) * bool(later or not trims):
+                first, end, rule = later[log].first if trims else run.first, self.confirmed(run.run, log, census.began), "rack-spare"
+                if census.why == "blackout": first, rule = max([first] + [self.confirmed(run.run, log, t + 1) + 1000 for t in harm]), "rack-synced"
+                for rack in layout.racks:
+                    spare = self.spare(Event(files=[file for file in census.files if file["machine"] not in rack]), run, log, range(first, end))
+                    lost = [r for r, count in spare.items() if count < 0]
+                    self.check(rule, not lost, lambda: f"at {census.began} s, {len(lost)} rounds of {log} in run {run.name}, from {lost[0]} to {lost[-1]} of {end}, would have gone with {rack}", len(spare))
+        for call in self.statuses:
+            status = Event(call.out)
+            if not (layout := self.layout(call.t, call.end)) or status.problems or status.state != "running": continue
+            for log in (log for log in logs(status).values() if log.open):
+                is_of_plugin = any(node["name"] == log.node and node["stage"] == "echo" for node in self.runs[call.run].graph["node"])  # It is kept as a feed is.
+                most = 2 if ("acked" in log or is_of_plugin) and self.of["begin"][0].machines >= 5 else 1
+                if not any(machine["drained"] or machine["straggler"] for machine in status.machines) and not self.during(call):
+                    self.check("rack-spread", all(len(set(rack) & set(log.machines)) <= most for rack in layout.racks), lambda: f"{say(call)}: {log.name} is on {log.machines}, among {layout.racks}")
+                if log.standby and not self.during(call):
+                    self.check("standby-apart", not any({log.standby, log.machines[0]} <= set(rack) for rack in layout.racks), lambda: f"{say(call)}: {log}, among {layout.racks}")
+
+    def confining(self):
+        for event in self.of["struck"]:
+            others = [m for m in event.after["machines"] if m["name"] not in event.victims]
+            if any(not m["up"] or m["straggler"] for m in others): continue  # A busy host has struck too.
+            back = [f"{old['name']} on {old['machine']}" for old, new in zip(event.before["nodes"], event.after["nodes"])
+                    if old["machine"] not in event.victims and (old["pid"], old["redone"]) != (new["pid"], new["redone"])]
+            said = [each["text"] for each in event.after["events"] if each["unix_ms"] > event.before["unix_ms"]]
+            self.check("stays-put" if len(event.victims) < 2 else "stays-put-twice", not back, lambda: f"by {event.t} s, {back} had gone back for {event.victims} ({event.kind}): {said}")
 
     def ordering(self):
         for call in self.each("submit") + self.each("delete") + self.each("stop"):

@@ -1,5 +1,5 @@
 """Doctors a real history in one way at a time, and sees that the judge catches each. It also holds truth.cpp against checker/oracle.c."""
-import concurrent.futures, random, runpy, tempfile, types
+import concurrent.futures, copy, random, runpy, tempfile, types
 import judge, truth
 from clients import large_graph
 
@@ -73,9 +73,74 @@ DOCTORS = {
 }
 
 
+def guest_status(history): return ended(history, "status", lambda e, c: (c.run or "").startswith("late") and (e.out["checkpoint"] or 0) > 0).out
+def add(history, event, **fields): history.append(judge.Event(event=event, **{"t": history[-1].t} | fields))
+
+
+def change_a_guests_frame(history):
+    got, _ = find(history, "got", lambda e, c: c.run.startswith("late") and c.log == "out")
+    got.sums = truth.pack([each ^ 1 for each in truth.unpack(got.sums)])
+
+
+def fall_out(history): guest_status(history).update(state="failed", failure="it has fallen out of the retention", checkpoint=None)
+
+
+def one_racks_files(history, why):
+    census, rack = [each for each in history if each.event == "census" and each.why == "racks" and each.run == "main#0"][0], find(history, "racks")[0].racks[0]
+    census.update(why=why, files=[file for file in census.files if file["machine"] in rack])
+
+
+def crowd_a_rack(history, change):
+    rack = max(find(history, "racks")[0].racks, key=len)
+    history[:] = [each for each in history if each.event != "fault"]
+    for each in history:
+        if each.event == "exit" and isinstance(each.out, dict) and each.out["outputs"]: change(each.out, rack)
+
+
+def ack_in_a_window(history, what):
+    acked, _ = find(history, "acked", lambda e, c: c.role == "honest")
+    add(history, "window", what=what, began=acked.t - 3, t=acked.t + 3)
+
+
+def take_a_sound_node_back(history, victims=()):
+    before, after = (copy.deepcopy(status(history)) for _ in range(2))
+    after["nodes"][0]["redone"] += 100
+    add(history, "struck", kind="node", victims=victims, before=before, after=after | {"machines": []})
+
+
+def end_a_failed_runs_follower(history):
+    find(history, "run", lambda e, c: e.run == "main#0")[0].crashes = True
+    false_exit_0(history)
+
+
+DOCTORS |= {
+    "a failed run's follower that exits 0 early": ("follow-failed", end_a_failed_runs_follower),
+    "a sound node that goes back": ("stays-put", take_a_sound_node_back),
+    "a sound node that goes back for two machines": ("stays-put-twice", lambda h: take_a_sound_node_back(h, ["x", "y"])),
+    "an audit with no input that says identical": ("guest-outlives", lambda h: find(h, "exit", lambda e, c: c.final and e.code == 0)[1].update(orphan=True)),
+}
+WAITS = "warm-is-true last-copy guest-apart guest-whole guest-falls-out failed-logs failed-resumes racks-mend rack-outlasts coded-goes-on round-the-head"
+VALUES = "runs-apart import-whole copy-apart confined guest-pins failed-says failed-keeps"
+OF_RACKS_AND_GUESTS = {
+    "a flipped bit in a guest's output": ("guest-bytes", change_a_guests_frame),
+    "a guest that begins elsewhere": ("guest-span", lambda h: guest_status(h)["outputs"][0].update(first=1)),
+    "a guest that falls out of a host that keeps all": ("falls-out-only-behind", fall_out),
+    "a guest that falls out though it was on time": ("guest-stays", fall_out),
+    "a rack that may be lost, and has the only copies": ("rack-spare", lambda h: one_racks_files(h, "racks")),
+    "confirmed rounds that one rack alone had synced": ("rack-synced", lambda h: one_racks_files(h, "blackout")),
+    "an output with two copies in a rack": ("rack-spread", lambda h: crowd_a_rack(h, lambda status, rack: status["outputs"][0].update(machines=rack))),
+    "a standby in its head's rack": ("standby-apart", lambda h: crowd_a_rack(h, lambda status, rack: [feed.update(machines=rack[:1], standby=rack[1]) for feed in status["inputs"]])),
+    "input acknowledged by one rack": ("one-rack", lambda h: ack_in_a_window(h, "one-rack")),
+    "input acknowledged by two of five": ("two-at-work", lambda h: ack_in_a_window(h, "two-at-work")),
+    **{f"a wait in vain for {rule}": (rule, lambda h, rule=rule: add(h, "wait", what=rule, ok=False, took=90)) for rule in WAITS.split()},
+    **{f"a wrong value for {rule}": (rule, lambda h, rule=rule: add(h, "expect", rule=rule, got=0, right=1)) for rule in VALUES.split()},
+}
+NIGHTS = [("operators", 30, [], DOCTORS), ("racked-tenants", 0, ["take_tenants", "rack_away"], OF_RACKS_AND_GUESTS)]  # Profile, seconds, episodes.
+
+
 def broken_rules(folder, name):
     history = judge.load(folder / "history.jsonl")
-    if name: DOCTORS[name][1](history)
+    if name: (DOCTORS | OF_RACKS_AND_GUESTS)[name][1](history)
     return {rule: len(texts) for rule, texts in judge.Judge(history).broken.items()}
 
 
@@ -90,12 +155,13 @@ def agrees_with_oracle():
     return truth.compute(graph, None, 2000)["side"] == theirs["side"].tolist()
 
 
-def main(folder):
+def main(folders):
     print("truth.cpp", "agrees with" if (ok := agrees_with_oracle()) else "DIFFERS FROM", "checker/oracle.c")
-    with concurrent.futures.ProcessPoolExecutor(4) as pool:
-        before, *after = pool.map(broken_rules, [folder] * (len(DOCTORS) + 1), [None, *DOCTORS])
-    print("as recorded, the history breaks:", ", ".join(before) or "nothing")
-    for (name, (rule, _)), broken in zip(DOCTORS.items(), after):
-        ok &= (caught := broken.get(rule, 0) > before.get(rule, 0))
-        print("caught" if caught else "MISSED", f"{name}: {rule}")
+    for folder, (*_, doctors) in zip(folders, NIGHTS):
+        with concurrent.futures.ProcessPoolExecutor(4) as pool:
+            before, *after = pool.map(broken_rules, [folder] * (len(doctors) + 1), [None, *doctors])
+        print(f"as recorded, {folder.name} breaks:", ", ".join(before) or "nothing")
+        for (name, (rule, _)), broken in zip(doctors.items(), after):
+            ok &= (caught := broken.get(rule, 0) > before.get(rule, 0))
+            print("caught" if caught else "MISSED", f"{name}: {rule}", flush=True)
     return 0 if ok else 2

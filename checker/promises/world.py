@@ -6,7 +6,7 @@ from truth import built, pack, sums
 
 TIDELOCK = os.path.abspath(os.environ.get("TIDELOCK", "build/tidelock"))
 SHUTDOWN, JOURNAL_ONLY, NO_FLUSH, FREEZE, THAW = 0x8004587D, 1, 2, 0xC0045877, 0xC0045878
-LOG_FILE = re.compile(r"(\d+)-(\d+)-(\d+)(?:\.(\d+)of(\d+))?\.log")  # log, epoch, first round, shard, k
+LOG_FILE = re.compile(r"(\d+)-(\d+)-(\d+)(?:\.(\d+)of(\d+))?(?:\.s\d+)?(?:\.a\d+)?\.log")  # log, epoch, first round, shard, k
 
 
 def sh(command): return sp.run(command, shell=True, check=True, stdin=sp.DEVNULL, stdout=sp.DEVNULL)
@@ -30,7 +30,7 @@ class World:
         self.root, self.out, self.rng, self.disk_size = root, out, random.Random(rng.random()), disk_size
         self.port, self.skew = rng.choice([0, 7420]), rng.choice([0, 0, 3600]) * bool(members)
         self.machines, self.members = [f"m{i}" for i in range(machines)], [f"e{i}" for i in range(members)]
-        self.racks = {}
+        self.racks, self.speeds = {}, {}
         self.address = {name: f"10.77.0.{i + 1}" for i, name in enumerate(["client", *self.members, *self.machines])}
         self.at = ["--etcd", ",".join(f"http://{self.address[e]}:2379" for e in self.members), "--key", f"{root}/key"]
         self.began, self.lock, self.history = time.monotonic(), threading.Lock(), open(out / "history.jsonl", "w")
@@ -60,8 +60,8 @@ class World:
             clocks = ["env", f"LD_PRELOAD={built('skew.cpp', 'skew.so')}", f"SKEW={self.rng.randint(-self.skew, self.skew)}",  # Each start is a boot.
                       "unshare", "--time", "--monotonic", self.rng.choice([5 - int(time.monotonic()), self.rng.randrange(10**7)])]
             cores = ["taskset", "-c", self.rng.choice([*os.sched_getaffinity(0)])] * self.crowded
-            role = ["--rack", self.racks[name]] if self.racks else ["--coordinate-only"] * (name == "m10" and bool(self.port))
-            return [*clocks, *cores, TIDELOCK, "agent", *role, *self.at, "--name", name, "--dir", self.data(name), "--listen", f"{self.address[name]}:{self.port}"]
+            role = ["--rack", self.racks[name]] * bool(self.racks[name]) if name in self.racks else ["--coordinate-only"] * (name == "m10" and bool(self.port))
+            return [*clocks, *cores, TIDELOCK, "agent", *role, *self.speeds.get(name, []), *self.at, "--name", name, "--dir", self.data(name), "--listen", f"{self.address[name]}:{self.port}"]
         url = f"http://{self.address[name]}"
         return ["etcd", *self.member_options(name), "--listen-client-urls", f"{url}:2379", "--advertise-client-urls", f"{url}:2379",
                 "--listen-peer-urls", f"{url}:2380", "--pre-vote", "--heartbeat-interval=50", "--election-timeout=500"]
@@ -174,7 +174,7 @@ class World:
         return [(path, *(int(number or 1) for number in LOG_FILE.fullmatch(path.name).groups()))
                 for path in listed(lambda: self.data(machine).glob(f"runs/{run}/logs/*.log"))]
 
-    def record_bytes(self, size, k): return -(-size // (4 * k)) * 4 + 8
+    def record_bytes(self, path, size, k): return (int(slot[1]) if (slot := re.search(r"\.s(\d+)", path.name)) else -(-size // (4 * k)) * 4) + 8
 
     def holdings(self, run, size):
         """What each disk has of a run: the checksum of each whole frame, and for a shard only whether it has been written."""
@@ -182,7 +182,7 @@ class World:
         for machine in self.machines:
             for path, log, epoch, first, shard, k in self.log_files(machine, run):
                 with contextlib.suppress(FileNotFoundError):
-                    data, step = path.read_bytes(), self.record_bytes(size, k)
+                    data, step = path.read_bytes(), self.record_bytes(path, size, k)
                     entry = {"machine": machine, "log": log, "epoch": epoch, "first": first, "shard": shard, "k": k}
                     if k == 1: entry["sums"] = pack(sums(data, size, step))
                     else: entry["count"], entry["holes"] = len(data) // step, [r for r in range(len(data) // step) if data[(r + 1) * step - 8:(r + 1) * step] == bytes(8)]

@@ -65,3 +65,39 @@ On real machines the delay jumps between 35 and 100 ms from one report to the ne
 
 Two aims were missed. On 64 machines a round takes twice as long to audit as on 16, and the aim was 1.25; observing slows by 1.5 there, [for its small packets](../frames/following-the-bottleneck.md#7-sixty-four-machines-packets-again),
 and we did not look into the rest. And the live output was over 0.25 s late at its worst, with or without an audit. The records are not the cause: a run that kept none was once 1.95 s late.
+
+## The rules in full
+
+Without `--from`, an audit or a replay begins at the first checkpoint that is left. If that may be on a machine that is away, it exits with 1, and names a `--from` that works.
+
+Fingerprints only serve to find where a difference began. A machine that fails takes those of its last second with it, and a live run has not yet written its own.
+A graph with no output is judged by them alone, and needs them all.
+
+On an idle cluster with cores to spare an audit is divided into pieces, which run side by side; `--at-once N` says how many. Each keeps to machines of its own, if those divide evenly and no node names one. Each must be seen to arrive at the checkpoint that the next began from.
+If that checkpoint cannot be had just then, the command says so, and audits the span again in one piece. After a failure, too, an audit goes back only to a checkpoint that it was seen to reach.
+Each piece is a run named `audit-…`, with a `status` of its own, and the command deletes them when it ends. If it was killed, they go on to their verdict, and you `delete` them.
+
+While that is still there, the replay can be audited too, and built-in stages' output that loses every copy is computed again. If the command is interrupted the replay goes on, and the same command watches or resumes it, with the rounds that it chose the first time.
+
+With no `--to`, a replay of a recording, or of a run that has failed, goes as far as all its feeds are logged.
+
+The graph must have the same input nodes, or some of them. If it differs only in its plugins' code, its rate, its placement or its bounds, it starts from the run's checkpoint, whose states the new code must be able to read. Parameters that the graph leaves out get the new code's fallbacks.
+Its built-in stages are then the run's own, also after an upgrade, unless you say `--other-code`. So are its bounds, if the checkpoint does not fit the graph's.
+No checkpoint fits any other graph. From round 0 that does not matter. From a later one its stages start new, just early enough for the input to reach every output, by the longest path, by `--from`:
+ask for as much more as they need to settle, such as an integration.
+A correlator with a control feed is also told the [orders](../../docs/correlator.md#orders) that were given before. Those come from the checkpoint before the span, so it starts there, and cannot do without it.
+
+A re-run's nodes get the processor after a live run's. It also starts slowly, speeds up until the live output is 50 ms later than it was without it, and then gives way.
+It never takes more than 20 s from one kept checkpoint to the next, which is a twentieth of real time by default, and does not give way to a run whose feed has been silent for 2 s. `status` says `held back by run …, which gives way to live runs`.
+
+Retention deletes around a pin. It keeps the span of every feed and output, the checkpoint before it and the input since, all with their full redundancy.
+`read`, `audit`, `replay` and `export` work within it as they always did. Built-in stages' output within it that loses every copy is computed again from that checkpoint. A replay's outputs may go beyond the pin, by as much as its links delay them. The span may be still to come. The rounds that a re-run or an export is using are held in the same way.
+
+| you see | because | do |
+|---|---|---|
+| `… earlier rounds were trimmed` | Part of the span has gone already. | Pin from the round that it names. |
+| `the checkpoint before them is gone` | The span is at the very edge of what is retained. | It can still be read, and replayed through another graph, unless that is a correlator with a control feed. An export also needs the outputs since the checkpoint. |
+| `an audit in place has none just now` | The audits' checkpoints are further apart than `--retain` reaches, or on machines that are away. The pin keeps one of the run's own instead. | Export the span, and audit the archive. |
+| `run finer has no input of its own …` | It is a replay, whose input lies in the run that it repeats. | Pin that run. |
+| `run dusk is pinned`, or `is in use by run …` | `delete` refuses such a run. | `unpin`, or wait. `status` lists the pins. |
+| `no disk has the checkpoint at round R any more` | Its disks were lost during the re-run. | Run the command again. It starts from an earlier one. |

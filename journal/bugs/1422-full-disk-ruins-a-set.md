@@ -20,3 +20,7 @@ We had thought that those were always the same three. The test showed that casac
 **Test.** `radio/tests/system/correlator/set_survives_a_full_disk.py`, and `radio/tests/system/correlator/open_set_is_synced_before_it_takes_the_name.py`.
 
 **Found by** a tester of the clients and connectors.
+
+**The syncs overlap.** A set of five integrations takes 692 of them, and one after another they made `ms` time out on a stalled disk. Eight threads now share them.
+On a busy host, 32 sub-bands took 52 s against 72, side by side. Eight, in turn, took 27, 16, 5.6 and 4.5 s against 35, 26, 8.3 and 4.7, while the host grew quieter. One small set, with half the CPU stolen, took 1.2 to 1.7 s against 0.8 to 1.2.
+`syncfs` would be one call, but waits for all that a recording writes to the same disk.

@@ -16,7 +16,13 @@
 
 **The rest.** Input is now trimmed only up to the kept checkpoint before the oldest retained output ([why, and where not](../recovery/room-is-promised.md#input-is-kept-for-the-oldest-output)). The test is `RetainedOutput`, in `tests/sim/logs/promised_room_test.cpp`.
 
-**One failure of the test, in seven, was never traced,** and its output was not kept. It has since passed 58 times in 58, and 40 in 40 with slow boots, frozen agents and the pinned bytes compared.
+**One failure of the test, in seven, was never traced,** and its output was not kept. It has since passed 58 times in 58, and 40 in 40 with slow boots, frozen agents and the pinned bytes compared, and 30 in 30 at a load of over 100 on 32 cores.
 
-**What is left is a limit.** Where the stride is longer than the retention, input back to a record would take a multiple of the room that `--retain` allows. Such a run keeps a checkpoint for each third of its retention instead.
-Output from the oldest of those on is made again, and the rest is named as lost; `RetainedOutput` checks both. Trimming only to those checkpoints was weighed: it fails in the same way once they take longer to save than the retention lasts.
+**Where the stride is longer than the retention,** input back to a record would take a multiple of the room that `--retain` allows. Such a run keeps a checkpoint for each third of its retention instead,
+but let each go as soon as the output was trimmed past it: 72 to 296 of 3,000 retained rounds were then lost for good. Now the last one before the output stays, and input is trimmed only up to it. That costs up to a third more input.
+We had rejected this, thinking that it fails once checkpoints take longer to save than the retention lasts. It does not: output is never trimmed past the safe checkpoint either, so the one before it is still there.
+The spacing counts the graph's depth too. Otherwise, with a depth beyond the retention, each successor would be thinned out before it was old enough, and input would never be trimmed again.
+At first `--retain 0` then kept a whole checkpoint's input, since output was trimmed only to the safe cut, and a node starts from that cut some rounds later. Those rounds now go too, unless the retention asks for them.
+It also kept checkpoints whose input full disks had taken, which only used room. And it uncovered [an older way to stand](1215-large-state-stands-on-full-disks.md).
+
+**What is left** is a choice. While feeds are about to wait for room, that input is trimmed, since new samples cannot be had again, and the output has three copies.

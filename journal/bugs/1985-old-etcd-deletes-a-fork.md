@@ -13,7 +13,9 @@ But the disks had moved its files to the fork, and freed the run's folder. The f
   The plan is dropped, as if etcd had been emptied, and any disk that still follows it offers it again.
 - A fork is deleted as a copy only once the run's holders have reported every round of it (`can_give_rounds_of`).
 
-**What is left.** A tombstone of 5a247431 lists no forks, and nor does a run list a fork that differs only in what it has trimmed. There the second rule keeps the fork, but the run may be back beside it with lost rounds. Delete it again.
+**A fork that differs only in its trims** was at first not listed, since guests need not mind it. We took the worst case for a run that is back with lost rounds, beside a sound fork.
+A test showed worse: with no deletion at all, neither version could give its pinned rounds. Now every fork is listed, and such a one as a twin, which guests pass over (`cluster/twins`).
+Only a tombstone of 5a247431 lists no forks. There the second rule keeps the fork, and the run that is back can be deleted again.
 
 **Rejected.** Hearing the forks first: a report names only eight files, so among many runs a fork's may come late. Adding the fork's versions to what the tombstone has erased: a late disk would then delete its rounds whenever the fork's plan is unheard.
 
@@ -21,6 +23,6 @@ But the disks had moved its files to the fork, and freed the run's folder. The f
 
 **Cost.** A fork that is a mere copy stays while the run's own holders are away. No format changes.
 
-**Tests.** `tests/system/recovery/fork_outlasts_an_etcd_from_before_it.py`, and `EtcdFromBeforeTheFork` in `tests/sim/recovery/forks_test.cpp`.
+**Tests.** `tests/system/recovery/fork_outlasts_an_etcd_from_before_it.py`, and `EtcdFromBeforeTheFork` in `tests/sim/recovery/forks_test.cpp`, and `AForkOfTrims` in `tests/sim/recovery/what_versions_keep_test.cpp`.
 
 **Found by** the simulator.

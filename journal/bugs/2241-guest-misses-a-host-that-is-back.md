@@ -13,9 +13,10 @@ since a guest that went on in the other history may have read other input. To ke
 
 **Not changed.** If it is the guest that returns so, its pin on the host stays until the operator unpins it there. That keeps rounds, and loses none.
 
-**Left.** If the guest had rounds left to make when the backup was taken, both histories write them, and it forks although the bytes agree. Both versions are kept and can be read.
-The backup's version still takes its host for deleted, so it is neither audited nor made again. The test met that in one run of eight, and now takes its backup when all output is saved. No test shows it.
+**A guest that made rounds in the backup** did not follow, so those were neither audited nor made again. It now follows if both histories have all that it read (`has_input_of`).
+The tombstone says where the deleted history ended each feed's last epoch, and two histories that share an epoch share all before it. That entry uses the ends that tombstones already had, so no format changes.
+To follow always, and let the audit find other input, was rejected: lost output would be made again from that input with no message.
 
-**Test.** `tests/system/recovery/guest_finds_a_host_that_outlived_its_deletion.py`.
+**Test.** `tests/system/recovery/guest_finds_a_host_that_outlived_its_deletion.py`, and `AGuestOfABackup` in `tests/sim/recovery/guests_histories_test.cpp`.
 
 **Found by** a tester of the operators' tools.

@@ -15,4 +15,7 @@ A segment with a lost round is never full, so no holder of it was ever let go.
 
 **Test.** `tests/system/logs/drain_releases_a_copy_made_after_the_loss.py`, which was seen to fail without the fix.
 
+**Its set-up had a race.** It damaged three copies in turn, with a sync after each. The scrub reads so short a log ten times a second, so after a slow sync it mended the first copy from the next, and nothing was lost.
+That showed once in CI and not in 84 more runs; with 0.3 s between the copies it showed in 3 of 3. The test now damages whatever copy is sound until the loss shows, with no sync. To repeat it with the syncs was not enough. Two other tests of `drain` had the same race.
+
 **Found by** CI.

@@ -8,6 +8,6 @@ The remedy was to call the machine down. That made a new backlog and a new repai
 **Fix.** A slow machine stays up, so what it has stored needs no repair. And no wait is held against a machine's network while several networks are full, or the run is making up for a move.
 [Load follows capacity](../recovery/load-follows-capacity.md) has the design.
 
-**Still open.** The original reproduction ended 14 s behind on a crowded host, and has not been seen to hold. Catching up and repair have no order among a machine's bytes yet.
+Repair now [gives way](../recovery/an-order-of-bytes.md) to frames that catch up. The original reproduction was then 6.9 s behind at worst, and 1.0 s after 45 s.
 
 **Test.** `FullNetworks.TheLossOfARackCostsNoOtherMachineItsWork`, in `tests/sim/failover/uneven_test.cpp`. It shows that no sound machine loses its work, and not that the run comes back.

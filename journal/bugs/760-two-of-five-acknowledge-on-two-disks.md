@@ -12,7 +12,7 @@ If both were then lost, so was that input, although among five or more it is pro
 
 **What this breaks** ([928](928-two-of-five-take-no-input.md)). P1 in the list of promises says that the graph runs while "two machines, most of etcd, and the input are to be had". It still runs on the input that is logged, and its outputs are saved and read,
 but it gets no new input. So P1 no longer holds if "the input" includes frames that a sender is waiting to send. No design keeps that together with F1 and F7: a frame that is on two disks cannot survive the loss of both,
-so either it is acknowledged though unsafe (F1), or the graph sees it though unsafe (F7), or it waits. The brief chooses the last: a failure may cost time, never a right answer.
+so either it is acknowledged though unsafe (F1), or the graph sees it though unsafe (F7), or it waits. Our first rule chooses the last: a failure may cost time, never a right answer.
 
 **Tests.** `tests/system/logs/two_of_five_do_not_acknowledge_on_two_disks.py` and tests/sim/logs/two_of_five_test.cpp. Those in tests/sim/recovery/forks_test.cpp that fed such a pair now see it wait, and drain the cluster to four first.
 The simulator's operator forgets a machine when it has destroyed all but two.

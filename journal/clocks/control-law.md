@@ -114,3 +114,46 @@ The simulator drew these at d872710, before the others were retired. Greedy paci
 ![Drift](laws-drift.png)
 
 ![A step in speed](laws-step.png)
+
+## The law at work
+
+A node measures its capacity from the time that its rounds take, and the slowest one spreads on the back of frames and
+credits. A node does not repeat a claim to the neighbour that it came from, since [the echo hid newer ones](leeway-in-the-floor.md#the-misses-were-an-echo).
+The length of a tick and the gain follow from the rate, the bounds, the round trips and the nodes for each core.
+On a real machine every node is slow now and then, so a node claims up to 30% more than it measured while its links can
+make up the difference, and less as its backlog grows (`src/clock/leeway.hpp`, and [why](leeway-in-the-floor.md)).
+
+The aims for elastic pacing are that under 2% of ticks stall, and that 90% of samples find a link centred. [Performance](../../docs/performance.md) has what real machines achieve behind the correlator's deep links.
+Shallow links do not achieve it reliably: at bound 64 and 20,000 rounds/s, the middle half lasts 0.8 ms each way, and a busy host stands still for longer.
+[The journal](against-greedy.md) compares the two pacings there. With `--pacing barrier` no node begins a round until all have ended the last, which is only of use for comparison.
+
+These are the real runtime in the simulator, whose nodes take 50 to 100 µs a round. The upper plots have a line for each
+node, and the lower ones a row for each link: red is full, blue empty, white half full. `ninja -C build clocks_bench && build/clocks_bench` prints the
+figures, from one seed and in simulated time. With `TRACES=folder` it keeps what is plotted here, each named as its plot is.
+
+**Drift.** Thirty hops. Greedy pacing piles the frames up before the slowest node.
+Elastic pacing keeps every link in the middle half of its bound and never stalls, at 9,983 rounds/s to greedy's 10,004.
+When each node is 1.7 times slower half of the time, it has 0.87 to 0.92 of greedy's rate.
+
+![Drift](../../docs/clocks-drift.png)
+
+**A step in speed.** A hundred hops, of which the 25th takes 200 µs a round for three seconds. Elastic pacing settles to within 5% in 0.68 s, and in 0.30 s when the node recovers.
+Greedy pacing takes 2.85 and 0.22 s. On 30 hops it is the quicker, with 0.22 and 0.23 s against 0.68 and 0.38.
+
+![A step in speed](../../docs/clocks-step.png)
+
+**A pause.** The 15th node is frozen for three seconds. The others use up their links and sleep, without a single
+tick. Then the graph runs at its capacity, and is back on schedule after 2.25 s, as soon as under greedy pacing.
+
+![A pause](../../docs/clocks-pause.png)
+
+| the clock | steering | what helps |
+|---|---|---|
+| keeps to the schedule, just behind the latest feed, or just under the slowest node's speed | yes | |
+| is held up by an empty or full link or log | no | If it lasts, see what holds the graph back: a network, a disk, or a feed that has stopped or has another rate than the schedule. |
+| coasts: it may run so fast that its links would fill within two ticks | no | Its rounds are cheap, and it is catching up or has no schedule. A larger bound. |
+| coasts: too many nodes share each core | no | A core has 5,000 ticks a second, and a node takes one more for each 32 links. A larger bound, or more machines. |
+| coasts: the bound leaves no room beyond the round trip | no | The bound that `check` names. |
+| is left to the reader of its branch | no | On a crowded machine [small trees run on demand](../frames/cache-and-cores.md), with empty links. On a schedule, links of over 2 MB do not. |
+
+A clock that *coasts* follows the schedule in steps of half a bound, as under greedy pacing.

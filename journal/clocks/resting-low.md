@@ -73,3 +73,22 @@ That is 0.07 to 0.09 cores for an antenna whose flagger is on. What remains is t
 ## A wrong guess
 
 That a low latency made the coordinator set machines aside for stumbles of 0.7 s. The test asked for status during each, which waited for the paused machine, and so drew the pause out to 0.87 s.
+
+## The periods in full
+
+A checkpoint copies each node's state to the memory of a machine in another rack, and among twelve machines or more a small state to a third.
+That happens every 150 ms, or an eighth of the run's latency up to 0.6 s; less often if it would be over 200 MB/s for a node or 600 for a host, if the copies fall behind, or if the delays add up to several seconds.
+Checkpoints also go to two disks, or three among five machines or more, and to one more with `--retain` or for a guest, every 0.2 s, or a quarter of the latency up to 0.8 s, but never so often that one node costs a disk more than 50 MB/s, or a host's nodes 150.
+
+The frames that circulate in a feedback loop are in every checkpoint, so deep loops have checkpoints less often: 40 MB a second, and at least every 4 s.
+
+Many thin links want more. Frames of less than 4 KB wait to fill a message, for at most a quarter of their `delay`, and credits
+for a quarter of `bound - delay`. So a pair of machines needs at least `4 × rate / delay` messages a second each way, set by the
+shallowest link between them. At 20,000 rounds/s, delay 2,048 and bound 4,096 make that about 40.
+The wait is at most 2 ms for each machine that this one has links with, and 40 ms in all. `bench/links.py` measures the cost.
+
+How a run's `--latency` is spent:
+
+- The links get half of the figure, or all but 0.25 s if that is more. Each keeps 16 ms of frames, so a long chain may miss a low figure.
+- The figure counts from when a frame reaches its log. It assumes disks that sync within tens of milliseconds. A late feed adds its lateness.
+- Batches of input are an eighth of it, from 16 to 64 ms, and ticks and messages grow with them. Above 0.5 s, batches of output grow from 8 to 32 ms, and checkpoints become up to four times rarer. So a lower latency takes more processor time.

@@ -26,7 +26,7 @@ Both clusters were more even than the one of the trace: eight tenths of the mach
 | 2 | with [the controller](../recovery/load-follows-capacity.md) that moves nodes | 22,093; 18,989 | 1; 1 |
 
 By medians 3f9b21ff makes 1.20 of 0327ea23, and 0.95 of the bare program. The aims were 2 and 1.2. With fixed senders the one pair gave 2.8 times.
-[The manual](../../docs/performance.md#64-antennas-on-75-machines) has the runs on a schedule. One more of those was begun on a build with [2760](../bugs/2760-long-packed-messages-are-refused.md), and stopped unread.
+[Another entry](earlier-figures.md#64-antennas-on-75-machines) has the runs on a schedule. One more of those was begun on a build with [2760](../bugs/2760-long-packed-messages-are-refused.md), and stopped unread.
 
 ## What they showed
 

@@ -325,3 +325,116 @@ A right answer was put before everything else. Each bug's journal entry has its 
   A new `feed` waits while there is no coordinator.
 - **Formats.** The wire, etcd's records and the folders have new versions. Archives of every earlier version still audit. Earlier releases cannot audit one whose output begins after its checkpoint (940).
   New runs with a delay `rate`, or with few channels, have other bits than before, since their arithmetic was wrong.
+
+## Real machines, from 3c5bf2ec to 3f9b21ff
+
+### 64 antennas on 75 machines
+
+These are of 3f9b21ff, in turn with release 0327ea23 on one cluster, with nothing declared and antennas that move with their heads. Each counts 25 s, after 15 s of warm-up.
+[The journal](balancing-on-real-machines.md) has the runs of other builds, and of fixed senders.
+
+| | now | 0327ea23 | bare |
+|---|---|---|---|
+| flat out | 25,181; 24,122; 20,428 | 20,124; 15,483; 20,026; 22,067; 17,078 | 26,191; 21,680; 24,407; 25,927; 25,289 |
+| the longest gap in those, s | 0.33; 0.35; 0.33 | 0.51; 0.62; 0.38; 0.28; 0.53 | |
+| asked for 20,000 | 19,913 | 16,627, and 5.4 s behind | |
+| then 99% of rounds reach the reader within, s | 3.7 | 8.5 | |
+| the same with `--latency 1.5`; with `0.5` | 1.8; 0.86 | | |
+
+Five minutes at 18,600 saved 18,603. One machine lost its power, and later a rack of seven. The longest gap was 0.73 s; the run fell up to 3.7 s behind, and ended 0.39 s behind.
+It was back on schedule 5 s after the first fault, and 18 s after the second. Once, a machine that had slowed by itself was relieved of its nodes.
+
+The sections below are of older commits, with fixed senders, and the bare program there had a fifth of Tidelock's slack.
+
+### Flat out
+
+The two took turns, and Tidelock's runs count 14 s each. Those on 150 machines are of d78cf541. Those on 499, here and below, are of 6e3b8f30, and the rest of 3c5bf2ec; neither of those relieved a slow machine.
+
+| machines | antennas | Tidelock | bare | ratio of medians | longest gap at the reader, s |
+|---|---|---|---|---|---|
+| 19 | 16 | 38,765; 26,135; 28,141 | 44,459; 41,934; 49,381 | **0.63** | 0.19; 0.27; 0.24 |
+| 75 | 64 | 22,764; 29,259; 29,660 | 16,938; 28,368; 33,491 | 1.03 | 0.29; 0.29; 0.29 |
+| 150 | 128 | 24,764; 20,497; 20,050 | 18,751; 23,467 | 0.97 | 0.28; 0.27; 0.22 |
+| 499 | 428 | 11,212; 14,957; 14,074 | 10,950; 14,168; 18,043 | 0.99 | 0.36; 0.54; 0.34 |
+
+On 150 the bare program's second run made no progress. Against the median of all five that it finished on those machines, the ratio is **0.87.**
+Turn by turn the ratio from 75 machines up was 0.78 to 1.34. A slightly earlier commit had [only 0.58](faults-on-real-machines.md#flat-out-on-75) on 75 other machines, of which a few were very slow.
+Asked for 30,000, 3c5bf2ec saved 20,733 on 150 machines.
+
+### What real time would take
+
+**The 499 cannot carry real time, even for the bare program.** Scaled from what the median one used at 14,074 rounds/s, a machine would need:
+
+| | at 14,074 | in real time | with a quarter to spare |
+|---|---|---|---|
+| network, Gbit/s each way | 1.1, and the busiest 1.3 | 1.6 to 1.9 | 2.4 |
+| synced writes, MB/s, worked out from the code's width | 71 | 101 | 126 |
+| cores, with the tunnels' and the kernel's 1.1 of those measured | 1.9 | 2.7 | 3.4 |
+
+### Three minutes of faults on 499 machines
+
+Asked for 10,000, which is 0.7 of the bare program's median, they saved 9,696. The links alone then add 6 s of latency. The fullest machine had 1.7 GB, and 2.0 after the rack was lost. Times are in seconds.
+
+| fault | longest gap in the output | nodes that went back, of 1,243 | until they were back | longest pause in a feed's acknowledgements |
+|---|---|---|---|---|
+| a node frozen for 3 s | 0.12 | none | | 1.1 |
+| a node killed | 0.04 | 2 | 1.0 | 2.8 |
+| a machine loses its power, and stays off | 1.88 | 4 | 5.0 | 2.9 |
+| so does a rack of 19 | 2.94 | 114 | 7.8 | 3.4 |
+
+No sound machine was taken for dead. But from the second minute on, one feed or another was late because its machine or path had slowed by itself, and none was moved.
+That had used up the links' slack before the last two faults, and is in every figure of the last column. **The run fell up to 10.8 s behind, and ended 6.0 s behind.**
+With the 20 machines still off, an audit of the last 40,000 rounds found them identical in 12.7 s. [An earlier commit collapsed](the-whole-array.md) in the same trial.
+
+### Five minutes with no fault inflicted
+
+On the 150, at 0fcd699d, asked for 16,700, which is 0.7 of the bare program's median:
+
+| saved | longest gap | behind the antennas | ticks stalled | samples centred | acknowledged | memory on the fullest machine |
+|---|---|---|---|---|---|---|
+| 16,622 | 0.26 s | median 0.34 s, and **at worst 2.78** | 0.2% | 97% | median 30 ms, 99% within 95 | from 1,331 MB to 1,523 |
+
+Nine times a machine slowed by itself and was set aside, and two or three nodes went back. The campaign's antennas stay on such machines, and their late feeds are what put the run behind.
+The links are sized for 20,000 rounds/s, so at this rate a sample takes **3.9 s** from its antenna to the reader. That latency is what hides the faults below.
+
+### Ten faults on 150 machines
+
+One run of d78cf541 at the same rate, with a fault every 15 to 20 s. It saved 16,481. Where a machine that was struck headed a feed, its antenna was on another. Times are in seconds.
+
+| fault | longest gap in the output | nodes that went back, of 385 | until they were back | longest wait for an acknowledgement |
+|---|---|---|---|---|
+| a node killed | under 0.2 | 2 | 0.3 | under 0.8 |
+| a machine frozen for 3 s | under 0.2 | 3 | 0.9 | 1.2 |
+| power lost, on what happened to be the output's machine | 0.67 | 2 | 1.1 | under 0.8 |
+| cut off | under 0.2 | 3 | 1.1 | 1.3 |
+| a disk at 40 MiB/s | under 0.2 | none | | under 0.8 |
+| a network at 400 Mbit/s | **0.30** | 1, and **3 on a sound peer** that was blamed first | 1.5 | under 0.8 |
+| 5% loss | under 0.2 | none | | under 0.8 |
+| the coordinator frozen for 5 s | under 0.2 | none | | under 0.8 |
+| the output's machine frozen for 3 s | 0.44 | 2 | 1.5 | 0.9 |
+| a rack of ten loses its power | 0.58 | 23 | 2.2 | **2.8** |
+
+Four more machines slowed around the loss of the rack, and were set aside. Their feeds waited up to 4.2 s, and **the run ended 2.9 s behind.** [The journal](../recovery/two-readings-of-the-clock.md) has two more such runs.
+
+## On one host, from 66fdb0d on
+
+All agents were on one virtual machine of 32 EPYC cores and one disk, whose host had other tenants. Where 66fdb0d is given, the two took turns. Rows with no command come from checks that are not part of this repository.
+
+| what | now | 66fdb0d | commit | command |
+|---|---|---|---|---|
+| cores for one antenna in real time, with 4 antennas' packets on 10 machines | 1.24; 1.19; 1.26 | 2.20; 2.29; 2.35 | bf7141cf | |
+| one machine heads 16 feeds, with disks in memory: rounds/s | 36,635 | | c6743d29 | |
+| 4 feeds at 20,000 rounds/s: ms within which 99% are acknowledged | 56; 119; 53 | 49; 49; 69 | bf7141cf | `bench/latency.py --seconds 6` |
+| logged feeds, over what plain writers sync: 8 feeds; 512 | 0.93; 1.54 | | c6743d29 | |
+| the longest gap behind deep links, through failures | 0.01 s | | 4c9101b7 | |
+| the same behind shallow links, when a machine is lost | 0.24 s | | 4c9101b7 | |
+| a node frozen for 3 s behind shallow links: back on schedule after | 4.0; 9.9; 10.3 s, and 2.8 on another host | | 4c9101b7, c6743d29 | |
+| a machine that runs 20 ms in every 220, behind shallow links: behind schedule from 4 s on, for three victims | 0.04; 0.05; 0.08 s, but 0.05; 2.50; 2.61 on another host | 0.00 for each | c6743d29, 4c9101b7 | |
+| 900 processes on 8 machines, over a bare program's links; the gap when some are killed | 1.52; 0.14 s | | c6743d29, 4c9101b7 | |
+| the repair of a machine's 0.5 GB: s | 1.54; 1.50; 1.53 | 4.04; 3.96; 3.86 | bf7141cf | `bench/afterwards.py --rounds 400000`, in memory |
+| the same: core-seconds a GB | 17.1; 17.6; 17.5 | 18.6; 18.4; 18.4 | bf7141cf | the same |
+| a replay of those rounds: s | 2.92; 3.03; 3.02 | 3.47; 3.39; 3.58 | bf7141cf | the same |
+| states of 200 MB: the gap for a node killed; two; a machine killed; one frozen | 0.26; 0.46; 0.61; 0.92 s | | 1d6e62f1 | `bench/large_state.py --seconds 3 --apart-s 4` |
+
+[The correlator's page](../../docs/correlator.md#how-fast-it-is) has its stages and `ms`, and [the digitisers'](../../docs/digitisers.md#how-fast-it-is) has the receiver.
+In [an hour with a fault and an audit each minute](../testing/an-hour-of-faults.md), memory, descriptors and disk stayed flat.

@@ -46,7 +46,7 @@ That also suggests the next step: a size for each record in a file, with an inde
 
 The simulator's new `--samples` found a third with its second seed: a whole copy of flags ends in a run too, and got a narrow file, but was written in full.
 
-**The price.** A record of under 512 bytes is written through the page cache, since a direct write's zeros would pass for more records. Writing all but the last block directly has not been tried.
+**The price.** A record of under 512 bytes is written through the page cache, since a direct write's zeros would pass for more records. [Most of those writes are now direct](narrow-shards-and-rarer-syncs.md).
 Tests that filled five machines' disks with zeros no longer did, and now send bytes that do not shrink.
 
 ## Trunks
@@ -72,3 +72,14 @@ By the coder's own times, noise should cost 0.3 more and random bytes 0.09. The 
 17 of 20 would store 20 × (188 + 8) / 4096 = 0.96 of the feed, against 1.13: 15% less. It needs ten racks. A lost shard is rebuilt from 17 machines and not 7, so a lost disk's repair reads 2.0 times the bytes, and repair is slow already.
 Four of 20 are lost at once 23 times as often as four of 10. The head would have twice the connections and wait for the 19th sync, and all records would be far under a sector.
 It is worth trying once repair is spread over many machines.
+
+By arithmetic, for noise of rms 16, with three shards to spare in each:
+
+| code | files over the feed | messages and syncs for a batch | a repair reads, for each byte lost | four lost at once | writes that can be direct |
+|---|---|---|---|---|---|
+| **7 of 10** | 1.13 | 10 | 7 | 1 | 91% |
+| 11 of 14 | 1.03 | 14 | 11 | 4.8 | 59% |
+| 14 of 17 | 1.00 | 17 | 14 | 11 | 47% |
+| 17 of 20 | 0.96 | 20 | 17 | 23 | 38% |
+
+A byte for each byte of sky so takes 14 of 17: 12% less disk, for 1.7 times the messages, which are the dearest thing on small machines, and eleven times the risk. Among ten racks, seven would hold two shards, so the loss of a rack would leave one to spare, and not two.

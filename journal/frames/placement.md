@@ -122,3 +122,16 @@ It took up to 143 ms. It also cannot hold nodes in place, which failover and `ma
 - A graph on few machines leans on them: when one is lost, its nodes go to an empty machine if there is one, but otherwise
   the rest of the placement stays as it was until a `rebalance`.
 - The copying of checkpoints is not counted.
+
+## The rules in full
+
+Spare machines help. With more machines than feeds, those without a feed take engines and shards off the others, but none takes in more than it would
+if there were just as many. When a machine is lost, its feed goes to one of them.
+
+Machines that differ are measured. `tidelock agent --network-mbit 2500 --disk-mb 400` caps what one is counted on for. At a `submit` or `rebalance`,
+feeds go to the fastest machines, and a slower one is given less. A spare machine that has less than 0.8 of the median network **stands by**, with no nodes and no shards,
+unless the run would be slower without it. `status` names it (`standing_by` in `--json`), and it takes work when others are lost. A claim of up to 1.25 times the median brings a machine hardly any more work,
+since measurements vary by that much. Give the figures to all agents or to none, and give what a machine sustains
+while the others are busy too, which [the campaign](../../docs/performance.md#measuring-your-own-cluster) measures. `check --network-mbit 4000,4000,2500,...` shows what they will lead to.
+
+Two nodes are kept on one machine if the link between them holds so few frames, or is in a loop with so little delay, that a trip across the network would limit the rate.

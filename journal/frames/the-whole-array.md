@@ -48,7 +48,7 @@ We thought of pacing the senders instead, but a pace does not follow the network
 
 ## The second attempt, at 6e3b8f30
 
-[docs/performance.md](../../docs/performance.md#flat-out) has its figures: 0.99 of the bare program, where the first had 0.50, and no rewind but for a fault.
+[Another entry](earlier-figures.md#real-machines-from-3c5bf2ec-to-3f9b21ff) has its figures: 0.99 of the bare program, where the first had 0.50, and no rewind but for a fault.
 The changes were not measured apart, and that commit has others too, such as fewer syncs. These were also other machines, with a network 1.5 times as fast, which alone shortens the flood. So we cannot say how much of the gain is whose.
 
 ## What is left

@@ -48,7 +48,7 @@ Rows go by baseline and then by band, and not the other way, as is usual. The va
 | Log them at the head of the control feed. | It carries one a round, a run may have no such feed, and a second correlation cannot write to it. |
 | Hand them over as a replay's earlier orders are. | Those lie outside the graph's text, so every reader of an archive would have to carry them too. |
 | Multiply them onto what the night had. | That suits a solver, but the same line would mean one thing to `operate` and another here, and what `orders` prints could not be given back. |
-| **Chosen:** they become the filter banks' parameters. | `submit` and `replay` take them only by way of `correlator --orders`. |
+| **Chosen:** they become the filter banks' parameters. | `submit` and `replay` must write the graph's text anew, which loses its comments, and cannot enlarge the rings. |
 
 A wrong guess: that the parameters were enough. The night's own orders still arrive on the control feed, and would replace the solution half a second in. So `recorrelate` marks the fields that it sets as fixed.
 To pass over all the night's orders would also bring back an antenna that had been flagged, so a gain of 0 still counts.

@@ -19,7 +19,16 @@ Close every log while its head is alive, write that the cluster is paused, and l
 | An agent of another wire waits for `pause --undo`, even if nobody serves. | It takes over once the pulse has stopped. | A machine that was upgraded early would win the next failover, and lock the rest out. `run` has no such machine, and leaves the wire out of its record. |
 | A request names the last record that its client saw. | A ticket, as other orders have. | The coordinator exits before it can answer, so every request is sent again, perhaps after the pause has ended. One number settles that. |
 
-A run that is submitted again still gets only the options that are given: leaving `--retain` out is the documented way to keep everything, and to inherit it would delete what the operator meant to keep. A pause needs no submission, and status now shows the retention.
+## A run's own options
+
+At first a run that was submitted again got only the options given then, since leaving `--retain` out was the documented way to keep everything. But mending a source takes a submission, and one that forgot `--retain` filled the disks, and then lost sky.
+Now what is left out stays (`client/run_wishes`), `--retain all` ends the trimming, and `submit` says which retention it kept. The price: a script that relied on the old rule goes on trimming.
+
+| also considered | why not |
+|---|---|
+| Refuse a submission that leaves out what the run has. | It breaks every script of either kind, and the operator must look the options up at night. |
+| Have the coordinator fill them in. | The latency and the table's expiry are checked against the graph, in the client, and `run` submits before any agent is up. |
+| Keep `--rounds` too. | A run that is done could then be resumed only by naming another end. |
 
 ## The key
 
@@ -27,11 +36,21 @@ etcd's values are signed, so a new key means signing each again, in more writes 
 Signing the rest first was the first plan; an `--undo` with the old key after an interruption would then have found no graph.
 
 An agent puts back a record that a stranger has overwritten, from up to 32 writes deep. One that was off during the change, and has the old key, would so have restored the paused record over a live cluster.
-Deleting the key first would make it suspend the cluster instead. So a paused record is never put back.
+Deleting the key first would make it suspend the cluster instead. Never to put a paused record back was the first answer, and left a paused cluster open to one stray write.
+Now the change begins with one more write, signed with the old key, under which no agent looks.
 
 ## What it gave
 
-`tests/system/cli/upgrade_loses_no_sample.py` makes the next release by changing one byte of the program, so it needs no second build. `tests/sim/failover/pause_test.cpp` strikes with seven faults at nine moments.
+`tests/system/cli/upgrade_loses_no_sample.py` makes the next release by changing one byte of the program, so it needs no second build. `tests/sim/failover/pause_test.cpp` strikes with seven faults at nine moments, and `tidelock_sim --upgrades` with ten at any.
 
 `bench/pause.py`, five agents on three cores of a host at a load of 100, three times: the pause 0.24 to 0.31 s, the restart 0.08 to 0.17 s, the undo 0.25 to 0.27 s, and new output after 1.37 to 1.77 s more. The usual cold start is most of it.
-A hundred agents on those cores did not settle even before the pause, so there is no figure for 600.
+
+600 agents on all 32 cores, which other work had loaded to 160 before, and to between 200 and 430 with them:
+
+| | pause | exit and start | undo | new output | in all |
+|---|---|---|---|---|---|
+| 1 | 5.7 s | 10.4 s | 5.4 s | 12.2 s | 33.7 s |
+| 2 | 1.7 s | 5.6 s | 2.4 s | 24.8 s | 34.4 s |
+| 3 | 9.4 s | 6.0 s | 6.0 s | 31.0 s | 52.5 s |
+
+The graph had four feeds, and no receivers. An idle host was not measured.

@@ -32,3 +32,19 @@ With the option off, one dead antenna stalled a night's output for good, and the
   A plain sender is left out until it is flagged, since files may be sent in turn.
 - **The lag.** A run submitted 15 s before its `--start` had a lag of 14.7 s all night, since the schedule begins at the submission. To begin the schedule at the start would make a graph with the default start, or a recording, wait or race.
   To subtract the feed lag works only under elastic pacing. So the lag now leaves out rounds that have not been sampled. Without a start time, that hides logs which are all too slow; `ack_latency_seconds` shows those.
+
+## The head took it over
+
+Once [the collector](the-collector.md) flagged the antennas that have receivers, the attendant was the last part that flagged from afar. It needed a probe to learn what the head knows, a note in the plan to remember the dead,
+three trial appends to see whether a log ends in flags, and four sets in each status. It ran in no simulation. Now the head does it (`agent/sources/stand_in`), and the attendant only leads the control feed.
+
+| option | why not, or why |
+|---|---|
+| Give every feed a collector, and let `Silence` judge senders too. | It flags as soon as the median is ahead, since a receiver has said that the antenna is silent. Nobody says so of a sender. Recordings that stall together lie seconds apart, and the hindmost would be flagged. |
+| Let the head infer from the median that the array is heard. | An array that waits for the graph, or for room, stands too. The head knows only its own limit. |
+| **The attendant's rules, at the head. The coordinator says for how long half the array has been quiet.** | Chosen. Neither of the others was built. |
+
+The coordinator remembers a dead antenna through a change of head. After a power cut the head looks at two rounds of its log, half the limit apart.
+The cost is the probe's quorum: a head that hears the coordinator, but neither its members nor its sender, now takes the antenna for silent. It cannot commit those flags unless the cut heals before it is replaced.
+
+`operate` still writes the flags of an antenna that is ordered `missing`. The head holds them back from any round that a receiver has claimed.

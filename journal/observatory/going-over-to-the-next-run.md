@@ -23,7 +23,17 @@ Ending the old guest at the named time looked enough, since a guest has the inte
 
 The present round was first that of the longest feed. That is the control feed, which runs ahead of the antennas.
 
+The command once decided by itself that a feed waits: if one was closed for five seconds, it stopped the old runs at once. A slow failover looks the same, and with a time an hour ahead that was an hour of results.
+Only `--give-up` allows that now, and status prints it. Otherwise the command waits, and says for which feed.
+
+The old recording was stopped once its longest feed had reached the time. An antenna that lagged, and that no guest read, then lacked its last samples. Every feed that the cluster supplies must now get there, unless it is silent.
+
+## In the simulator
+
+The command is a blocking client, and as a state machine it would be twice as long. So it is written against a console (`client/switch`), whose calls run the simulated world until they are answered, or until the command is killed.
+`tidelock_sim --upgrades` strikes once at any moment, kills the command at another, and compares every byte of both recordings and both guests. The correlator's integrations and orders are not in it; `radio/tests/system/packets/week_loses_no_sample.py` has those.
+
 ## What is not done
 
-The switch is not in the simulator, since it is a blocking client. `radio/tests/system/packets/week_loses_no_sample.py` kills it at one moment only.
+Of its twelve planted bugs, eight have been seen caught. "An agent of the old release serves" was missed in 75 seeds, and "take a slow failover for a feed that waits" in 15. The two in headers have no record.
 If some feeds wait and others do not, the samples that waited stay with the old run's receivers until its end is shown.

@@ -36,4 +36,4 @@ Thousands of single `correct` lines fill the feed just as well. So the rule is a
 - **Through the new control feed** they take a round each, so the first integrations would lack some.
 - **With the old run's `order_grid`,** as in a replay, later orders to the new run would be read on the old run's channels. So gains by channel are refused if the channels differ.
 - **At first only a run with an earlier end counted as followed.** The promise check submitted the next correlator beside one with no end, and got the first field. Now any later beginning counts.
-- **Orders after the submission** are refused by `operate`, which looks for a successor once a second. To send them to both runs is better, and belongs to a command that makes the whole change-over. An order that is logged within a second of the submission can still reach only the old run.
+- **Orders after the submission** are refused by `operate`. To send them to both runs is better, and belongs to a command that makes the whole change-over. It first looked for a successor once a second, which [left a gap](../bugs/2858-order-during-a-submission-is-lost.md).

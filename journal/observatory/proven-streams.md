@@ -31,6 +31,8 @@ With 2 bits the wrong coding swaps the inner and the outer codes, so it looks ju
 
 The MWA's sample recording, which is in two's complement, is refused at its fourth frame, and gives the same bytes as before with the option.
 
+With 1 bit the two codings give the same statistics, so both are refused until the user names one. The same rule for 2 bits would refuse nearly all real VLBI data, to catch a recorder that is both against the standard and a third too loud. That case remains.
+
 A muted digitiser shows neither coding, so the check goes on until it has seen noise. After that it stops, so no signal later in the night can have a stream refused.
 
 ## Whose packets
@@ -45,7 +47,7 @@ A muted digitiser shows neither coding, so the check goes on until it has seen n
 | Demand `--sender` only of a real array's receivers. | A graph of one's own can be as real, and the guess would stay in the code. |
 | **Chosen:** demand `--sender`, wherever the packets cannot be read twice. | It breaks every live command that had only `--station`. |
 
-On loopback only this host can send, so rehearsals need nothing. A stored run's receivers must not refuse, since that would lose the sky at an upgrade. So for those that the cluster keeps, the demand is made of a new run's command.
+On loopback only this host can send, so rehearsals need nothing. A stored run's receivers must not refuse, since that would lose the sky at an upgrade. So for those that the cluster keeps, the demand is made when a run is started or resumed, since no receiver runs then.
 A capture with only `--station` used to count two hosts as two paths; it now refuses them by name.
 
 ## What was not done

@@ -97,9 +97,11 @@ Cores for one antenna at 20,000 rounds a second, with six antennas on six agents
 
 That is 0.047 more by the medians, and the aim was 0.03. The agent's loop now copies each sample out of the ring, which is our guess at the cause. To append from the ring where it lies has not been tried.
 
+Later, on an idle EPYC and with all other changes since, the totals were 1.083, 1.122 and 1.031, in turn with 1.077, 1.095 and 0.990. That is 0.006 more by the medians, and 0.025 by the means.
+
 ## Other writers
 
-`feed`, the attendant and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
+`feed`, [the stand-in](a-silent-antenna.md#the-head-took-it-over) and `operate` may still write beside a collector. It flags nothing for 1.5 s after another has added rounds, and claims the round of its next samples.
 The head cannot tell whose a claim is, so a collector's own stale claim would bar its own flags for 2 s. It therefore keeps a claim until the log has passed it.
 
 ## `--max-gap`

@@ -44,3 +44,7 @@ That cluster was about a second behind, so much of the stream went to the disk a
 We had taken the service's one second for granted. A volunteer now shelves after half of `--hold`, as the spool did.
 
 On a quiet host, at 2 Gbit/s for 8 s, it then lost no packet in five runs, and took 51 to 55% of a core and 1.0 GB. One run of 0327ea23 took 34% and 0.3 GB.
+
+Part of that memory was counted twice, since the process mapped the ring once to write it and once to read it. Readers now use `pread`.
+In turn on an idle EPYC, it took 45, 45 and 40% of a core and 0.56 to 0.59 GB, and 0327ea23 took 26, 27 and 27% and 0.32 GB.
+The new one ends 1.1 s later, and holds one second's samples at times. So our guess is that much of the rest is [the proof of the rate](proven-streams.md), which this stream's headers cannot state. It was not timed with `--trust-rate`.

@@ -19,7 +19,8 @@ The ring was chosen on that one figure, which comes from the design's trial. Pie
 
 - **Each word of the ring has one writer.** The receiver adds at the end, and the service releases at the start. A reader copies first, and then looks whether the stretch was released meanwhile. So any of them may freeze or die at any moment.
 - **The lowest free block is used next.** A plain ring would touch all of `--hold` in turn. This one takes only the memory that has been needed.
-- **A sample goes to the disk once it has waited for a second,** and not at half of `--hold` as with the spool. A failover is over by then, so it adds no load to the disks, and a power cut during a wait costs about a second.
+- **A sample goes to the disk once it has waited for a second,** and not at half of `--hold` as with the spool. A failover is over by then, so it adds no load to the disks.
+- **While the feed waits, the next go after 0.1 s.** At first each waited for its own second, so a power cut during a wait cost that second. A full-rate stream fills a piece in 0.1 s anyway. A stopped run's bookmark does not count as a wait, or a live run beside it would write everything twice.
 - **No sample is denied on its way to the disk.** A denial lets the head flag. The agent lists the disk only now and then, so what it saw in the ring counts as held until a later listing has ended (`linux/streams/stream_reader`).
 - **A full disk drops the oldest,** and counts them, so that a run which keeps up does not starve behind one that waits.
 - **Jobs and bookmarks are text in memory, with copies on the disk.** A slow disk then stops no stream. A bookmark that has only moved on is saved every 5 s, since an old one only keeps too much. Damaged bookmarks delete nothing.

@@ -11,7 +11,7 @@ Eight bugs came of it: [1400](../bugs/1400-recomputation-replaces-saved-rounds.m
 
 An output that a plugin's frames reach is irreplaceable (`LogLayout::is_irreplaceable`), as a feed is.
 
-- Among five machines or more it is acknowledged on three whole copies of four, and so outlasts any two losses.
+- Among five machines or more it is acknowledged on four whole copies of five. So it outlasts any two losses, and goes on after a power cut without any one. At first it had three of four, which [could not](../bugs/2907-plugins-output-waits-after-a-power-cut.md).
 - Its tail is never abandoned. If its members cannot show where it ends, it waits for them, or for `seal --output --accept-loss`.
 - Restarted members may all have old disks. What status has shown, and any checkpoint on a disk, count against their word, since a checkpoint is saved only after the output before it.
 - Lost rounds stay lost. Status prints the `replay` that makes them under a new name.
@@ -22,12 +22,12 @@ A plan that was stored without the mark gets it when its run is next opened, and
 | also considered | why not |
 |---|---|
 | Replace a round only if a fingerprint matches, and otherwise wait | It keeps the keepers and the partial records, and 2203 was a fingerprint that matched. |
-| Erasure-code it, as a feed is | 1.43 times its size on ten machines, against 4. But the seal of an output, its taking back after a recovery and `read --dir` all count whole copies. Worth doing if plugins' outputs become as large as the feeds. |
+| Erasure-code it, as a feed is | 1.43 times its size on ten machines, against 5. But the seal of an output, its taking back after a recovery and `read --dir` all count whole copies. Worth doing if plugins' outputs become as large as the feeds. |
 | Three copies of three | No member could be left out, so every commit would wait for the slowest disk. |
 | Let a plugin declare that it is deterministic | The stages that went wrong were all believed to be. |
 
 ## What it costs
 
-Among five machines or more, such an output takes 4 times its size in place of 3. Its graph stands while too many of its machines are away, where it used to go on after about two seconds; the feeds are logged meanwhile.
-After a power cut it waits for one absent member of its four, as four whole copies of a feed do ([793](../bugs/793-feed-waits-after-a-power-cut.md)).
+Among five machines or more, such an output takes 5 times its size in place of 3, and 4 times once its segment is sealed. Its graph stands while too many of its machines are away, where it used to go on after about two seconds; the feeds are logged meanwhile.
+After a power cut it waits if two of its five members stay off, or one where it had fewer.
 A sound plugin's lost rounds come back only under another name. A third of the simulator's graphs have a node that passes for a plugin's, so both kinds of output stay simulated.

@@ -37,3 +37,18 @@ Its `bound` check now lets a node rely on each cell of its neighbour with which 
 - [Real machines](../frames/deep-links-on-real-machines.md) showed two more ways in which too many went back.
 - The changed order of events brought out an older fault. After an outage of etcd, a coordinator whose last write had gone unanswered ignored the agents that had that map, while its one call hung, and was taken for dead.
   It now asks again. The first fix let two loads share one loader, which the simulator caught; a load now abandons the one before.
+
+## A machine's memory, in full
+
+| for | on a machine |
+|---|---|
+| each node's process | [about 2 MB](../frames/earlier-figures.md#size-start-up-and-memory) |
+| each link that starts or ends there | `bound × frame` |
+| each link to another cell | its history: 2 s of frames, twice the delays behind it, and 1 s for each 50 MB of the largest state, or for each 150 on the fullest host. A cell takes at most an eighth of the memory that is free when it starts; `status --json` has `history_bytes` |
+| each node's state | itself, and the checkpoints of its own and of another machine's that are held or on their way: allow 16 times its size. With states of 200 MB and a slow disk, `bench/large_state.py` saw 2.8 GB in one agent |
+| output that is not yet saved | up to 32 MiB for each output, and 256 MiB in all |
+| each log that it heads | 64 MiB of frames, and their shards, while a member is slow; for a mirror, 16 MiB more while it has readers |
+| the coded feeds that it heads | frames that their nodes have yet to read, or would read again from the latest checkpoint: 384 MiB in all, and more while half of the memory that was free is left |
+
+An agent keeps the memory that it has freed for up to a minute. Leave the rest to the page cache, from which mirrored feeds are replayed after a rewind. A coded feed's older rounds
+are decoded from `k` machines, whose shards are written around the cache.

@@ -95,3 +95,23 @@ Some failures of the invariants on generations and orders ceased when orders wer
 We compared only input, and let clocks say what a deletion covered. Both lost rounds; see bugs [171](../bugs/171-pin-lost-to-a-stale-history.md), [175](../bugs/175-a-forks-orders.md),
 [106](../bugs/106-no-checkpoint-after-a-recovery.md), [122](../bugs/122-deletion-took-later-rounds.md) and [121](../bugs/121-original-disks-after-a-backup.md).
 So there is a fourth rule: **a version goes only if what is left has every round that it must keep, and every order.** The two are joined on trial, the result is held against each, and if it fails both are kept.
+
+## The rules in full
+
+Machines that went on from an old etcd, or without a disk that knew better, may have been fed other rounds than the rest. The two histories are never merged.
+If one has all the input of the other, it becomes the run. If each has input that the other lacks, both are kept, and one becomes a **fork**:
+a stopped run with a name like `dusk-fork-3fa2`. So it is too if one has trimmed rounds that the other keeps for a pin or a longer `--retain` that the first never heard of,
+or if one has saved output that the other might not be able to make again. If both are found before the run goes on, the one whose feeds were last opened and written to keeps the name `dusk`. With the same input, it goes to one whose machines have deleted input that the other counts on.
+If a disk brings one later, the version that is in service keeps it. A [guest](../../docs/guests.md) forks likewise if its two histories have saved different outputs.
+
+| you see | because | do |
+|---|---|---|
+| `the disks disagree on the input of run dusk, and its versions are kept as the runs dusk and dusk-fork-3fa2` | It has forked. | Read both, [export](../../docs/archive.md) what must last, and `delete` all but one. Either can be resumed. |
+| the same, with a name like `dusk-9c41e07b` | Each history began a run named `dusk`. They are separate runs, and the one found second was renamed. | The same. |
+| the fork has gone by itself | The run has all of its rounds, with the same bytes, as when an antenna sent them again. | Nothing. A fork that you have resumed or pinned stays, and so does one that has saved more output than the run has yet. |
+| `the disks disagree on the input of run dusk, and another version has that name now`, from `feed` or `read` | It had been following the other version, and stops rather than join rounds of both. | Look at `runs`, and start it again with the `--run` that you mean. What it has read may be the fork's. |
+| `run dusk-fork-3fa2 may still need its files`, from `delete` | The fork does not have all its own copies yet. | Wait, or bring back the machines that are away. |
+| a run that you deleted is back, stopped | Another history has input, output or a pin that the deletion did not know of. If the deleted run had other input for those rounds, it has a fork's name. | Read it, and delete it again if you mean to. |
+
+Where both histories stopped or submitted a run, the later order stands, also if one of them becomes a fork. But of two `--retain`s that were given without knowledge of each other the longer stands,
+and a fork's never shortens the run's. Rounds that the shorter had deleted by then stay trimmed, or count as lost if they have a pin. Those that a disk still has are kept. A fork's own pins stay with it, and the run gets them too, as far as it has not trimmed their rounds. Those that it has only inherited do not keep it from being deleted. A pin stays unless a history that knew of it has let it go.

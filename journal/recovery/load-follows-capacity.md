@@ -27,7 +27,7 @@ With networks 70% full a run did not come back from the loss of a rack ([2530](.
 
 That build had other changes too, and the rule for laggards was off in it. So the gain is not all the placement's.
 
-## The controller that is not in use
+## The balancer, first try
 
 It moved shards off a full machine by successors, and then the cheapest nodes whose move made the slowest machine 15% faster, once the run had lost half a patience. In the simulator, with 18 feeds on 21 machines:
 
@@ -43,13 +43,54 @@ The aim is under 1 s, so both miss it. The caps began after the first placement,
   With no move of a node for 45 s after a loss, it moved only shards, and two sound machines were then relieved.
 - With it, the older tests of slow machines pass without the rule for laggards.
 
-On [real machines](../frames/balancing-on-real-machines.md) it gained nothing. `experiments/balance` has it, and an unmeasured change that makes repair give way.
-It needs limits that show sooner, and that hold while many networks are full. A log that sends to its quickest members was not built.
+On [real machines](../frames/balancing-on-real-machines.md) that were even, it gained nothing. A log that sends to its quickest members was not built.
+
+## The balancer in use
+
+It replaces the rule for laggards. Real processes, replaying the trace, showed what the simulator had not:
+
+| seen | change |
+|---|---|
+| A coordinator that took over during a recovery had never compared the account with real bytes. It took packed shards for full ones, and moved them in vain. | Until it has, it assumes 0.6 of the account's bytes. |
+| With no moves at all until then, two feeds stayed for a minute on a machine that had booted early after a power cut. | The same. |
+| Shards were taken off heads whose sending was the limit. Each successor made the head send its backlog twice. | A shard moves only if that makes its machine faster. |
+| A sound member was left out of logs for its disk, while its network was full. | While backlogs explain waits, that takes a disk that really waits. |
+| The fastest machine was relieved of its work, probably during its own speed trial. | A feed's head makes no further trial. No machine is relieved while its full network carries 0.6 of its share. |
+| A feed went to the second slowest machine, which had only ever been full on the way in. | A limit in one direction holds for the other, unless that is showing more. |
+
+18 antennas on 21 machines, at 625 rounds/s with the caps scaled to match, since eight cores carry no more. The host was crowded. Every run is listed, and all bytes were right.
+
+| build | seed | seconds of trace | worst, s behind | at the end | rewinds |
+|---|---|---|---|---|---|
+| no balancer | 1 | 40 | 12.2 | 12.1 | 1 |
+| the first try | 1 | 30 | 1.9 | 0.2 | 2 |
+| with the third and fourth changes | 2 | 66 | 13.4 | 13.4 | 4 |
+| with the last two too; 0.9 s behind before the caps | 2 | 66 | 10.3 | 2.4 | 2 |
+| with a fifth to spare in place of a tenth; 0.8 s behind before the caps | 3 | 90 | 14.1 | 14.0 | 3 |
+
+In the last, the three moves were off the two slowest machines and the one that slumps. The run then lost time with the cores full, so it says little of the balancer.
+In the simulator, with all the changes to the fourth row, one seed ended 9.3 s behind. `experiments/balance` has that test.
+
+Other speeds meant other homes for nodes, and a simulated partition of 25 machines then took over 40 s to settle. That was a random walk: of two machines with no complaint of each other, both stayed, though they were on opposite sides.
+Those that have lost the same machine now stay together (`coordinator/health/partitions`).
+
+With networks 70% full, six antennas on 15 machines, and one run of each:
+
+| fault | worst, s behind | back after, s |
+|---|---|---|
+| every machine may send two thirds of what it needs, for 30 s | 15.9 | 38.9 |
+| a head reboots every 15 s, four times | 3.3 | 6.6 |
+| every machine reboots in turn | 3.8 | 15.8 |
+| a power cut, and boots spread over 20 s; with no moves until the account is calibrated | 52.8 | not in 70 |
+| the same, assuming 0.6 until then | 43.7 | not in 110 |
 
 ## Left
 
-- **That a run comes back from the loss of a rack is not shown.** Without the controller, the simulated one had fallen to half its rate 14 s after the loss, though nobody was blamed. Real processes were last tried before the excuse worked, and were 14 s behind.
-- The excuse ends once the run is steady, while repair may still fill the networks. With no schedule, catching up raises the usual rate, so the excuse lasts its whole minute.
+- **After a power cut with staggered boots, the run does not catch up.** In the second run the feeds had, after 88 s, but the graph only kept pace: one early machine had two engines and many shards, and its network was full.
+  The balancer aims at 1.2 times the schedule, in an account that was still the hopeful one. A run that is behind should aim at what the machines allow together. A starved machine was also set aside once, and a sound one left out of logs.
+- **The aim of never 4 s behind is not shown.**
+- A gauge takes a second of backlog to show a limit, and the rules for sick machines can be quicker. In the simulator a head at 0.7 of its need was relieved of everything, and its late reports had it called down. So those rules are not yet replaced.
+- The excuse ends once the run is steady. With no schedule, catching up raises the usual rate, so the excuse lasts its whole minute.
 - A measured disk is shown as headroom, and is not priced.
 
 ## What went wrong

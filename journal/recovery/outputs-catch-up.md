@@ -10,7 +10,7 @@ other has restarted. A feed must then wait. An output can be computed again, and
 3. **Reopen, and write down that the end is in doubt.** This is what is built: `src/coordinator/logs/catch_up.hpp`.
 
 The plan lists the abandoned tail with a ceiling on what it can have saved. Until the replay has passed the ceiling, a
-head's answer is not an end, so a plain `read` waits and then exits 1. Followers are not held up.
+head's answer is not an end, so a plain `read` waits, and exits 1 [unless the output is nearing a ceiling](../bugs/3200-read-gives-up-on-an-output-that-advances.md). Followers are not held up.
 
 ## The ceiling
 

@@ -35,4 +35,4 @@ It keeps everything while there is room, since a mended graph can replay that. W
 
 Feeds and outputs were trimmed to the same round, which mostly lies between two kept checkpoints. So the oldest retained output could not be made again ([1644](../bugs/1644-oldest-retained-output-is-not-made-again.md)).
 A feed is now trimmed only to the multiple of the stride before its part's oldest output. That costs up to a stride more of input, about a second by default, and a retention more while the graph is far behind.
-It is not done where the stride is longer than the retention, which would multiply the room, nor while the feeds are about to wait, since new input comes first.
+Where the stride is longer than the retention, [a retained checkpoint](../bugs/1909-pins-first-output-cannot-be-made-again.md) takes the record's place. It is not done while the feeds are about to wait, since new input comes first.

@@ -67,3 +67,58 @@ the graphs on its disk. Even a recovery wrote only what had changed, so it put b
   cluster's record was the same before and after, so a run that changes meanwhile raises no alarm. Any miss leads to the one full recovery, and that now writes all of each run anew.
 
 It does not see a closed run whose entry and records have all been put back together, since they agree with each other.
+
+## The rules in full
+
+The agents stay up, and delete nothing. They also acknowledge nothing, so the antennas must hold
+their frames. An agent that starts finds this out first. One that was running goes on, as it does while etcd is down, until it hears of it: within
+half a second of etcd's answering, if it can reach etcd or the coordinator. What it acknowledged until then is on the disks, and `recover` keeps it.
+
+It lists the runs that it found. Those that were under way go on as soon as they are [proven](../../docs/runs.md#when-a-run-goes-on). Runs that were stopped stay stopped, and deleted
+ones stay deleted, unless [another history](../../docs/runs.md#two-versions-of-a-run) has more of them. Start any `feed` that has given up again, `--from` its last `acked`.
+
+It is also the remedy if only some of etcd's keys have been deleted or changed, so that a run is listed but cannot be read.
+It reads each run's keys, and rebuilds them all if one is amiss.
+
+| it says | because | do |
+|---|---|---|
+| `waiting for 600 machines; 598 up` | Fewer agents are up than you said. | Start them, or run it again with a smaller number. |
+| `not heard: machine m7, which is absent` | It had to do without that disk. One alone holds the runs up only if others have restarted. | Start m7, which needs no second `recover`. If it is gone for good, `forget` it. |
+| `it is drained, but would have taken work` | A drained machine works when fewer than two others are up, so its disk counts like any other. | Start it. To keep a retired machine from counting, `forget` it when you retire it. |
+| `not heard: machine m7, which has another disk than it had` | The disk was replaced or wiped. | Put the old disk back, if you have it. |
+| `a run, a stop or a deletion that only those disks knew of is missing` | Two or more disks are not heard. | Bring back all but one of them. Then look at `runs` again. |
+| `these disks are of several clusters, and none has most of them` | An empty etcd belongs to the cluster that has the most disks present, and there is a tie. | Start more of your machines, or stop the others. Run it again. |
+
+An agent whose folder is another cluster's says `this folder has the runs of another cluster`, changes nothing, and exits.
+Give it the right disk, or an empty folder.
+
+After `recover`, a run takes no input and computes nothing until it is **proven**. Its feeds reopen by themselves once all of these hold:
+
+1. At most one of the cluster's disks has not been heard. Two could have acknowledged rounds that no other knows of.
+   So could one, together with disks that have since gone back in time. Even one is therefore waited for if any other has restarted, until you `forget` it. A restart counts until that machine [has caught up](../../docs/limits.md).
+2. The plans on every machine that is up have been taken in.
+3. The machines of each feed have shown where it ends.
+
+With the disks there, that takes a moment. A run with no feeds, an audit and a replay need only the second.
+Meanwhile the run can be read, but a plain `read` exits 1 if it cannot learn the end. `feed` waits, and `status --json` has `"end_is_proven": false`.
+
+| you see | because | do |
+|---|---|---|
+| `the run waits until its feeds are sealed` | The second or the third does not hold yet. | Wait. If it stays, status names the feed and its machines. |
+| `feed dish is closed, since the disks of m7 and m9 may have later rounds` | The first does not hold. | Bring back all but one of them. |
+| `run dusk can be read, but takes no more input` | The same, or you have given up disks or rounds. `submit` refuses to resume it. | The same, or go on as a new run. |
+
+**If those disks are gone for good,** `tidelock forget $CLUSTER m7` for each lets the old run's logs end without them. If a feed still has no end,
+use `tidelock seal $CLUSTER --run dusk dish --accept-loss`, and likewise with `--output` for an output that status calls closed. The run can then be read to its end, and exported.
+Once it has ended or been stopped, built-in stages' output that only those disks had is computed again.
+**Neither command proves anything:** a disk that was given up still counts as not heard, so the run takes no more input.
+If the disks come back after all, their rounds are added, and it can go on.
+
+On a folder whose cluster is not running:
+
+There `status` has the machines and the nodes' counts as they were when the run ended, and counts the copies that the folders have now. It reads the logs back, up to 32 GiB in all. Beyond that it checks only the files' ends, and lists that as a problem.
+A copy of a folder is a cluster of its own, and nothing that is done to it reaches the original.
+
+`tidelock run` ends when its own run does. Any other run in the folder that is under way then pauses, as does one that
+was interrupted: `runs` still calls it running, and it goes on whenever the cluster is started, until you `stop` it. If it has sources, an audit or a replay that starts the cluster lets nothing be trimmed.
+`read --follow` waits for that, rather than end short.

@@ -55,7 +55,7 @@ Every byte of every run here and above was checked. The three clusters took 385 
 In the first three, twenty feeds at once waited for a second, and up to five machines were set aside as the slump ended. Hence the longer wait, which has no test of its own.
 **Flat out, we cannot tell that the remedies gain or cost anything:** the means are 21,770 with them and 21,183 without, and the medians 20,497 and 23,436. Runs of 14 s may be too short to repay a move.
 
-[The five minutes](../../docs/performance.md#five-minutes-with-no-fault-inflicted) missed the aim of 1 s behind the usual lag. Every feed that was over 1.7 s late was sent from a machine that had been set aside.
+[The five minutes](../frames/earlier-figures.md#five-minutes-with-no-fault-inflicted) missed the aim of 1 s behind the usual lag. Every feed that was over 1.7 s late was sent from a machine that had been set aside.
 Moving the head cannot help a sender that is itself starved. An antenna outside the cluster would not share its machine's fate; that was not measured.
 
 ## What is left

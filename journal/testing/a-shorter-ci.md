@@ -102,3 +102,59 @@ We had believed a sixth of two. That is why one core each, with 40 other jobs be
 | the ordinary build's unit tests at `-O0` | 1 less | The linker may take their unoptimised copies of the product's inline functions, so other code would be tested. |
 
 Less than 27 minutes needs less work, and the largest item is the simulated clusters under ASan, at 154 core-minutes.
+
+## Where no hot spot was
+
+That schedule still took 45 minutes from a fresh clone. We profiled the two largest items, on a host at a load of 150 to 330 with up to 39% of its time stolen.
+The same command's CPU time varied by half there, so the figures are shares of one profile or counts of instructions (callgrind).
+
+**We expected a few hot spots in the simulated clusters, and there are none.** No function of ours has over 2% by itself.
+
+| share of CPU time | 24 to 30 seeds | 4 seeds under ASan |
+|---|---|---|
+| allocation | 17% | 27% is ASan's library, half of it recording stacks |
+| unpacking messages | 10% | 5% |
+| the coordinator's step, with all that it calls | 22% | |
+| making and sending reports, likewise | 10% | |
+| the referee's look at the disks | 5% | |
+
+**Nor in the scripts.** Of 20 reproductions' CPU time, agents and nodes had about half, etcd 27%, short commands 11% and Python 10%.
+A `status` takes 130 ms, so a script polls 8 times a second and not 20. That costs a fifth of a core. Slower polling would change when faults strike, so it stays.
+
+| tried | gain by itself | |
+|---|---|---|
+| Unpack in one pass, with a budget of items in place of a first pass | 5.1% of two seeds' instructions | Taken. 70 seeds in five modes have the same traces. |
+| Only the named command declares its options | 27.5 to 17.4 million instructions for a command that ends at once, with the next row | Taken. |
+| Commands include `CLI/App.hpp` alone. `CLI.hpp` puts its formatter in every file, even an empty one. | `stop.cpp` 13.7 to 10.8 s, one run each; 64 such files | Taken. |
+| `extern template` for fmt's formatter, which 50 files compile | half of such a file's code, but 6.8 to 5.4 s | About 1% of the whole, for a line about fmt's insides in a common header. |
+| ASan at `-O2` | 15% on a small benchmark of the codec and containers | It takes 85% longer to compile. |
+| clang's ASan, or ASan without UBSan | none on that benchmark | |
+| `malloc_context_size=4`, or 8 | 7%, or 3%, of the tests under ASan | A report would not say who freed the memory. **With 0, leaks are silently not reported.** |
+| Huge pages for ASan's shadow, or a smaller quarantine | none above the noise | |
+| `GOMAXPROCS=1` for etcd | a tenth of etcd's, on two cores | It changes the server that is tested against. |
+| Keep apart all files whose headers give one name two meanings | less than none | It made five more batches to save two halvings. A batch that fails only parses. Those two clashes are mended by name. |
+
+62% of the machine code that the ordinary build makes is a copy of another file's, but halving a file's code saved only a fifth of its time.
+
+**So the schedule had to give what it could.** Two faults were found by reading it, and their gains are not measured.
+
+- *The compilers kept their 6 and 7 jobs to the end.* The longer queue is 140 core-minutes, so 23 minutes at best, and at idle priority it starved while the unit tests ran.
+  Shorter scripts would have gained nothing. Now each queue has half the jobs, and the compilers are confined to 13 cores of 32 until the scripts end.
+  The scripts meet no more busy compilers than before. We did not restart Ninja with more jobs, which loses the work under way, nor use its `-l`, which follows the load a minute late.
+- *The longest unit tests started last,* because GoogleTest lists tests with parameters last and a fresh clone has no times. Some take minutes under ASan. They now start first.
+
+About 820 core-minutes are left, which is 26 minutes with no core ever idle. Twenty minutes needs fewer scripts on real processes.
+
+## The scripts alone again
+
+That schedule took 42.4 minutes from a fresh clone, and in three whole runs 12, 5 and 2 scripts failed. Most had found real bugs, but each needed a starved host to show, and one only measured the host ([3200](../bugs/3200-read-gives-up-on-an-output-that-advances.md)).
+The host took up to a third of the CPU's time while all 32 cores were wanted. An idle priority keeps a compiler off a script's core, but not off its disk, nor off the physical core that two virtual ones share.
+The compilers gained little there: the first two builds took 28 and 22 minutes, and 13 minutes of work were still left when the scripts ended. So they wait for the scripts again, and the code that confined them is gone.
+We have not measured that they did harm. Busy loops of idle priority did none that showed. The one run since, with 40 to 65% of the CPU stolen, took 38 minutes for the scripts, and 7 of 1,140 failed within five minutes of each other.
+Under ASan three simulated tests then came within 6 s of the 600 s timeout, and one ran out of it. Their clocks are simulated, so the sanitizers now get 1,800 s.
+
+## Running it
+
+`make check`, which is all that `.ci/run` does,
+adds those, lint and the sanitizers. It runs the scripts and then the other stages, side by side, keeps their logs in `build/check`, and ends with each one's time. `make check STAGES=failed` runs again only what failed,
+and `STAGES=run-asan` picks a stage. After a run on an idle host, `tools/costs.py` writes each script's cores and length into `tests/costs.txt`, by which CTest schedules them.

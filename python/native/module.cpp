@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client.hpp"
-#include "clock/rest.hpp"
+#include "client/run_wishes.hpp"
 #include "gil.hpp"
 #include "linux/cluster/cluster_reader.hpp"
 #include "linux/cluster/last_status.hpp"
@@ -34,19 +34,16 @@ void stop(const ClusterLocation& cluster) { Client(cluster.resolve(), Unlocked::
 
 // Returns the run's name.
 std::string submit(const ClusterLocation& cluster, const std::string& path, std::optional<Round> rounds,
-                   std::optional<double> rate, std::optional<double> latency_s, Pacing pacing,
+                   std::optional<double> rate, std::optional<double> latency_s, std::optional<Pacing> pacing,
                    std::optional<std::uint32_t> synthetic, std::optional<Round> retain, std::uint32_t machines,
-                   bool fixed_heads, double timeout_s) {
+                   std::optional<bool> fixed_heads, double timeout_s) {
   const Graph graph = load_graph(path).graph;
-  const double per_s = rate.value_or(graph.rate);
-  const RunOptions options{.rounds = std::min(rounds.value_or(kForever), kForever),
-                           .clock = {pacing, per_s, choose_latency_ms(graph, per_s, latency_s)},
-                           .synthetic = synthetic,
-                           .retain = std::min(retain.value_or(kForever), kForever),
-                           .machines = machines,
-                           .sources = graph.sources,
-                           .fixed_heads = fixed_heads};
   Client client(cluster.resolve(), Unlocked::heed_signals);
+  RunWishes wishes{rate, latency_s, pacing, retain, std::nullopt, std::nullopt, fixed_heads};
+  const auto own = client.options_of(name_of_run(cluster.run.name, graph), from_seconds(timeout_s));
+  if (own) wishes = wishes.or_those_of(*own, graph);
+  const RunOptions options = wishes.applied_to(
+      {.rounds = std::min(rounds.value_or(kForever), kForever), .synthetic = synthetic, .machines = machines}, graph);
   return client.submit(graph, cluster.run.name, options, from_seconds(timeout_s)).name;
 }
 

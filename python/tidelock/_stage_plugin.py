@@ -19,7 +19,9 @@ def compiler_flags() -> list[str]:
     headers = Path(sysconfig.get_path("include"))
     if not (headers / "Python.h").exists():
         raise Failure(f"a stage in Python needs {headers}/Python.h; install python3-dev")
-    return [f"-I{headers}", f"-I{Path(__file__).parent}", f"-L{sysconfig.get_config_var('LIBDIR')}",
+    package = Path(__file__).parent
+    # What is left to compile only lists the stages, so it need not be fast.
+    return ["-Og", f"-I{package}", str(package / "libpython_stage.a"), f"-L{sysconfig.get_config_var('LIBDIR')}",
             f"-lpython{sysconfig.get_config_var('LDVERSION')}"]
 
 
@@ -40,8 +42,7 @@ def _stage_type(name: str, cls: Any) -> str:
     given = list(inspect.signature(cls.__init__).parameters.values())[2:] if cls.__init__ is not object.__init__ else []
     hints = typing.get_type_hints(cls.__init__) if given else {}
     params = ", ".join(_parameter(name, each, hints.get(each.name, type(each.default))) for each in given)
-    make = ("[](const Setup& setup) -> std::unique_ptr<Stage> { return std::make_unique<python::PythonStage>("
-            f"kCode, {_literal(name)}, setup); }}")
+    make = f"[](const Setup& setup) {{ return python::make_stage(kCode, {_literal(name)}, setup); }}"
     cost = "[](const Setup&) { return Cost{.round_ns = 20000}; }"
     return f"{{.name = {_literal(name)}, .params = {{{params}}}, .cost = {cost}, .make = {make}}}"
 

@@ -4,7 +4,6 @@ import datetime
 import json
 import math
 import os
-import re
 import threading
 import time
 from collections.abc import Sequence
@@ -45,13 +44,11 @@ class Verdict:
     """What `tidelock audit` says. It is true if the run is identical; otherwise `node` and `round` are the first to differ,
     or None if it could not tell."""
 
-    def __init__(self, text):
-        self.text = text
-        found = re.match(r"different: .*?node (\S+) .* round (\d+)", text)
-        self.node, self.round = (found[1], int(found[2])) if found else (None, None)
+    def __init__(self, identical, node, round, text):
+        self._identical, self.node, self.round, self.text = identical, node, round, text
 
     def __bool__(self):
-        return self.text.startswith("identical")
+        return self._identical
 
     def __str__(self):
         return self.text
@@ -72,27 +69,29 @@ class Cluster:
                    "etcd-cert-key": etcd.cert_key, "etcd-login": etcd.login}
         self._options = [f"--{option}={value}" for option, value in options.items() if value]
 
-    def submit(self, graph, *, name=None, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None,
-               machines=None, fixed_heads=False, timeout=300, feeds_of=None, start=None, stop=None, after=None,
-               latency=None):
+    def submit(self, graph, *, name=None, rounds=None, rate=None, pacing=None, synthetic=None, retain=None,
+               machines=None, fixed_heads=None, timeout=300, feeds_of=None, start=None, stop=None, after=None,
+               latency=None, orders=None):
         """Starts or resumes a Graph or a graph file, as `tidelock submit` does. Returns the run's name once it runs.
 
+        A run that is resumed keeps the options that are left out, but for its end. `retain` may be "all".
         With `feeds_of`, it follows that run's feeds. `start` and `stop` are each a round, a datetime or "now".
-        `after` names the correlator whose orders it goes on with, or is "none".
+        `after` names the correlator whose orders it goes on with, or is "none". `orders` is a file of them.
         """
         pacings = _native.Pacing.__members__
-        if pacing not in pacings:
+        if pacing not in (None, *pacings):
             raise BadInput(f"there is no pacing {pacing!r}; use one of: {', '.join(pacings)}")
         if rate not in (None, "max") and not 0 < rate < 1e12:
             raise BadInput("the rate must be a positive number of rounds per second, or 'max'")
         with graph_file(graph) as path:
-            if (feeds_of, start, stop, after) != (None, None, None, None):
+            if (feeds_of, start, stop, after, orders) != (None,) * 5:
                 words = flags({"feeds-of": feeds_of, "from": start, "to": stop, "name": name, "rounds": rounds, "rate": rate, "after": after,
                                "pacing": pacing, "synthetic": synthetic, "retain": retain, "wait": timeout,
-                               "latency": latency, "machines": machines or self._machines})
-                return json.loads(self._command("submit", anchored(path), "--json", *words, *["--fixed-heads"] * fixed_heads))["name"]
-            name = self._of(name).submit(path, rounds, 0 if rate == "max" else rate, latency, pacings[pacing], synthetic,
-                                         retain, machines or self._machines, fixed_heads, timeout)
+                               "latency": latency, "orders": orders, "machines": machines or self._machines})
+                heads = [] if fixed_heads is None else [f"--fixed-heads={int(fixed_heads)}"]
+                return json.loads(self._command("submit", anchored(path), "--json", *words, *heads))["name"]
+            name = self._of(name).submit(path, rounds, 0 if rate == "max" else rate, latency, pacings.get(pacing), synthetic,
+                                         2**64 - 1 if retain == "all" else retain, machines or self._machines, fixed_heads, timeout)
         self._await_state({"running", "done"}, timeout, name)
         return name
 
@@ -134,12 +133,13 @@ class Cluster:
     def audit(self, start=None, stop=None, *, plugins=(), run=None):
         """Runs a span again where it lies, and returns a Verdict."""
         words = flags({"from": start, "to": stop, "run": run}) + [f"--plugin={plugin}" for plugin in plugins]
-        return Verdict(succeed(program(), "audit", *words, *self._options, unless=(b"different", b"could not tell")).decode())
+        return Verdict(**json.loads(succeed(program(), "audit", "--json", *words, *self._options, unless=b"{")))
 
-    def replay(self, name, start=None, stop=None, *, graph=None, run=None):
+    def replay(self, name, start=None, stop=None, *, graph=None, orders=None, run=None):
         """Saves a span's outputs as the new run `name`, through another Graph or graph file if one is given."""
         with graph_file(graph) if graph is not None else contextlib.nullcontext() as path:
-            self._command("replay", *flags({"name": name, "from": start, "to": stop, "graph": path, "run": run}))
+            self._command("replay", *flags({"name": name, "from": start, "to": stop, "graph": path, "orders": orders,
+                                           "run": run}))
 
     def open_feed(self, node, start=0, *, run=None):
         return Feed(self._of(run).feeder(node, start))

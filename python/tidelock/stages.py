@@ -54,7 +54,7 @@ def _counts(frames: tuple[int, ...], dtype: np.dtype) -> tuple[int, ...]:
 
 
 class Node:
-    """One use of a stage, as python_stage.hpp drives it."""
+    """One use of a stage, as python_stage.cpp drives it."""
 
     def __init__(self, file_name: str, text: str, name: str, params: dict[str, Any], input_bytes: tuple[int, ...],
                  port_bytes: tuple[int, ...]) -> None:

@@ -16,7 +16,6 @@ class ClusterFeed : public radio::FeedWriter {
     client_.on_refused = [this](const Refused& refused) {
       if (refused.reason == Refusal::read_only || refused.reason == Refusal::fenced) throw BadInput(explain(refused));
       refused_at_ = refused.round;
-      met_trim_ = refused.reason == Refusal::trimmed;
     };
   }
 
@@ -24,13 +23,11 @@ class ClusterFeed : public radio::FeedWriter {
   Round acked() const override { return client_.acked(); }
   Round room() const override { return client_.room(); }
   std::optional<Round> refused_at() const override { return refused_at_; }
-  bool met_trim() const override { return met_trim_; }
   void push(Buffer frames) override { client_.push(std::move(frames)); }
 
  private:
   FeedClient client_;
   std::optional<Round> refused_at_;
-  bool met_trim_ = false;
 };
 
 }  // namespace
@@ -64,10 +61,6 @@ void ClusterFeeds::report(const Status& status) {
   radio::Progress progress = {.now = session_.loop().now(), .filtered = kForever, .rounds = status.options.rounds};
   for (const LogStatus& log : status.logs) {
     if (log.is_feed) progress.acked[log.name] = log.committed, progress.flagged[log.name] = log.flagged;
-    if (log.source_catches_up) progress.catching_up.insert(log.name);
-    const auto is_open = [](const ReceiverStatus& each) { return each.report.reception != Reception::closed; };
-    if (std::ranges::any_of(log.receivers, is_open)) progress.collected.insert(log.name);
-    if (log.awaits_graph) progress.held_back.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
   const bool is_recording = progress.acked.size() == status.nodes.size();
@@ -78,13 +71,7 @@ void ClusterFeeds::report(const Status& status) {
   const Plan& plan = session_.view().plan();
   progress.begins = plan.options.late_start().cut;
   for (const LogLayout& log : plan.logs) {
-    if (log.borrowed) progress.held_back.insert(log.name), progress.flagged[log.name] = 0;  // Its own run flags it.
-  }
-  for (const auto& [feed, source] : plan.options.sources) {
-    const LogStatus& log = status.logs.at(feed);
-    if (plan.has_receiver(feed)) progress.collected.insert(log.name);
-    if (log.committed >= plan.rounds_due(feed, status.nodes.at(log.node).report.round, kNever))
-      progress.held_back.insert(log.name);
+    if (log.borrowed) progress.flagged[log.name] = 0;  // Its own run flags it.
   }
   on_progress_(std::move(progress));
   on_news_();

@@ -57,6 +57,7 @@ struct Options {
   Texts voltage_stages;
   Texts spectrum_stages;
   Texts array_stages;
+  Texts triggers;
 };
 
 std::optional<radio::Site> parse_site(const Texts& words) {
@@ -162,8 +163,10 @@ void plan_sky(const Options& options, radio::Design& design) {
                                          : radio::parse_sky(read_file(options.sky), options.sky);
 }
 
-// Each is NAME[:PARAMS], or for an array stage NAME:BYTES[:PARAMS].
-std::vector<radio::UserStage> find_stages(const Texts& texts, bool of_array, const Catalog& catalog) {
+// Each is NAME[:PARAMS], for an array stage NAME:BYTES[:PARAMS], and for a trigger NAME[@FOLLOWS][:PARAMS].
+enum class Place { lane, array, trigger };
+std::vector<radio::UserStage> find_stages(const Texts& texts, Place place, const Catalog& catalog) {
+  const bool of_array = place == Place::array;
   std::vector<radio::UserStage> stages;
   for (std::string rest : texts) {
     const auto next_part = [&] {
@@ -171,13 +174,14 @@ std::vector<radio::UserStage> find_stages(const Texts& texts, bool of_array, con
       rest.erase(0, part.size() + 1);
       return part;
     };
-    const std::string name = next_part();
+    const std::string head = next_part();
+    const std::string name = place == Place::trigger ? head.substr(0, head.find('@')) : head;
     if (!catalog.find(name))
       throw BadInput(fmt::format("there is no stage '{}'; {}", name, suggest(name, catalog.names())));
     radio::insist(!of_array || !rest.empty(),
                   fmt::format("write {}:BYTES, with the bytes that it gives for each channel", name));
     const std::size_t bytes = of_array ? radio::number_in<std::uint32_t>(next_part()) : 0;
-    stages.push_back({*catalog.find(name), rest, bytes});
+    stages.push_back({*catalog.find(name), rest, bytes, head.substr(std::min(head.size(), name.size() + 1))});
   }
   return stages;
 }
@@ -190,9 +194,10 @@ Catalog plan_stages(const Options& options, radio::Design& design) {
     load_plugin({path, sha256(code.view()), code}, catalog);
     design.plugins.push_back(std::filesystem::absolute(path));
   }
-  design.voltage_stages = find_stages(options.voltage_stages, false, catalog);
-  design.spectrum_stages = find_stages(options.spectrum_stages, false, catalog);
-  design.array_stages = find_stages(options.array_stages, true, catalog);
+  design.voltage_stages = find_stages(options.voltage_stages, Place::lane, catalog);
+  design.spectrum_stages = find_stages(options.spectrum_stages, Place::lane, catalog);
+  design.array_stages = find_stages(options.array_stages, Place::array, catalog);
+  design.triggers = find_stages(options.triggers, Place::trigger, catalog);
   return catalog;
 }
 
@@ -370,6 +375,8 @@ void define_graph(CLI::App& app, Options& options) {
   add_list("--spectrum-stage", options.spectrum_stages, "NAME[:PARAMS]", "Run it after each filter bank");
   add_list("--array-stage", options.array_stages, "NAME:BYTES[:PARAMS]",
            "Run it on all inputs' spectra, and save its BYTES for each channel as output NAME");
+  add_list("--trigger", options.triggers, "NAME[@FOLLOWS][:PARAMS]",
+           "Run it on a beam, an array stage or else all channels, and save its events for `tidelock trigger`");
 }
 
 Action define(CLI::App& app) {

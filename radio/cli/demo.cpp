@@ -196,6 +196,7 @@ class Demo {
 Action define(CLI::App& app) {
   const auto dir = std::make_shared<std::string>();
   app.add_option("--dir", *dir, "A new or empty folder, for the cluster and all the results")->required();
+  app.footer("It runs `etcd` and `wsclean`, of Debian's packages etcd-server and wsclean.");
   return [dir] {
     std::filesystem::create_directories(*dir);
     if (!std::filesystem::is_empty(*dir)) throw BadInput(*dir + " is not empty; name a new folder");

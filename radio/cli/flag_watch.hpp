@@ -1,11 +1,10 @@
-// Tells a feed's supplier whether the attendant is about to flag it. That notes whom it flags in the plan, a whole
-// Attendant::kTrail before the first flags.
+// Tells a feed's supplier whether its head is about to flag it. Status calls the feed silent a whole StandIn::kTrail
+// before the first flags.
 #pragma once
 
 #include <atomic>
 
-#include "client/cluster_view.hpp"
-#include "radio/correlator/correlator.hpp"
+#include "client/control_call.hpp"
 
 namespace tidelock::cli {
 
@@ -13,19 +12,15 @@ class FlagWatch {
  public:
   static constexpr Duration kPeriod = 200ms;  // Of both calls.
 
-  FlagWatch(radio::Correlator correlator, std::vector<std::string> feeds)
-      : correlator_(std::move(correlator)), feeds_(std::move(feeds)) {}
+  explicit FlagWatch(std::string feed) : feed_(std::move(feed)) {}
 
-  // It reads the plan only while somebody keeps asking.
-  void look(ClusterView& view);
-  // On any thread. It also ends if the plan cannot be read, since only this host may be cut off from etcd.
+  // It asks the coordinator only while somebody keeps asking. `call` must not outlive the view.
+  void look(ClusterView& view, std::optional<ControlCall>& call);
+  // On any thread. It also ends if nobody answers, since only this host may be cut off from the coordinator.
   bool is_spared();
 
  private:
-  bool is_noted_in(const Plan& plan) const;
-
-  radio::Correlator correlator_;
-  std::vector<std::string> feeds_;
+  std::string feed_;
   std::atomic<bool> is_asked_;
   std::atomic<std::uint64_t> unanswered_;
 };

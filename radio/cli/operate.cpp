@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kLastOrderPatience = 2s;
 constexpr Duration kReadPeriod = 50ms;
-constexpr Duration kSuccessorPeriod = 1s;
+constexpr Duration kSuccessorPatience = 1s;
 constexpr std::size_t kMostWaiting = 4096;  // Lines.
 
 struct Options {
@@ -34,15 +34,28 @@ radio::Timekeeping timekeeping_of(const Plan& plan, radio::Now now, std::int64_t
   return {now, is_live_run(plan, start_s), std::ranges::any_of(plan.options.sources, is_receiver)};
 }
 
+// Its name, or an empty one if there is none. Nothing if the cluster does not answer.
+std::optional<std::string> find_successor(ClientSession& session) {
+  try {
+    return successor_of(session, session.view().plan(), kSuccessorPatience);
+  } catch (const Failure&) {
+    return std::nullopt;
+  }
+}
+
 // Connects a controller to a cluster and to the operator.
+//
+// It looks for a successor before it obeys an order, and again once status counts that as logged. A submission reads
+// the orders again once it is listed (cli/common/guest_flags.hpp). So one of the two always sees the other.
 class Console {
  public:
-  Console(ClientSession& session, const Graph& graph, const Options& options, Duration began_at,
-          const std::string& successor)
-      : loop_(session.loop()),
+  Console(ClientSession& session, const Graph& graph, const Options& options, Duration began_at, std::string successor)
+      : session_(session),
+        loop_(session.loop()),
         is_recording_(graph.outputs.empty()),
         correlator_(radio::Correlator::in(graph)),
-        successor_(successor),
+        minds_successor_(!options.this_run_only && !is_recording_),
+        successor_(std::move(successor)),
         timekeeping_(timekeeping_of(plan_with_the_feeds(session), options.now, correlator_.observation.start)),
         feeds_(session, correlator_, std::bind_front(&Console::take, this), [this] { controller_.advance(); }),
         controller_(correlator_, feeds_.opener(), say, std::bind_front(&Console::complain, this), timekeeping_) {
@@ -54,7 +67,24 @@ class Console {
                          [&](radio::Words words) { from_file_.push_back(parse(words, began_at)); });
   }
 
-  bool done() const { return input_ended_ && from_file_.empty() && typed_.empty() && controller_.idle(); }
+  bool done() const {
+    return input_ended_ && from_file_.empty() && typed_.empty() && controller_.idle() &&
+           checked_end_ == controller_.logged_end();
+  }
+  bool must_look() const { return vetted_ < typed_.size() || checked_end_ < counted_end(); }
+  void look_for_successor() {
+    const std::size_t unvetted = typed_.size() - vetted_;
+    const Round counted = counted_end();
+    const std::optional<std::string> found = minds_successor_ ? find_successor(session_) : "";
+    vetted_ += unvetted;
+    if (!found) return session_.run_for(kReadPeriod);
+    successor_ = *found;
+    if (std::exchange(checked_end_, counted) == counted || successor_.empty()) return;
+    complain(
+        fmt::format("run {0} was submitted meanwhile, and may lack what was just logged; see `tidelock orders "
+                    "--run {0}`, and give the orders to it too",
+                    successor_));
+  }
   bool run_ended() const { return feeds_.ended(); }
   bool input_ended() const { return input_ended_; }
   bool has_unlogged_orders() {
@@ -69,6 +99,8 @@ class Console {
     fmt::print("{}\n", line);
     std::fflush(stdout);
   }
+
+  Round counted_end() const { return std::min(controller_.logged_end(), run_ended() ? kForever : control_end_); }
 
   void complain(const std::string& line) {
     fmt::print(stderr, "{}\n", line);
@@ -90,6 +122,8 @@ class Console {
 
   // An order waits for a status that was asked for after it was typed, or it could be answered from older counts.
   void take(radio::Progress progress) {
+    if (const auto control = progress.acked.find(correlator_.control); control != progress.acked.end())
+      control_end_ = std::max(control_end_, control->second);
     controller_.observe(std::move(progress));
     controller_.compare_with_clock(loop_.unix_time());
     for (const radio::Order& order : std::exchange(from_file_, {})) controller_.obey(order);
@@ -121,7 +155,7 @@ class Console {
 
   // A mistake here must not end it, since it may be standing in for an antenna.
   void obey_typed() {
-    for (; ripe_ > 0; --ripe_, typed_.pop_front()) {
+    for (; ripe_ > 0 && vetted_ > 0; --ripe_, --vetted_, typed_.pop_front()) {
       try {
         controller_.obey(parse(typed_.front().first, typed_.front().second));
       } catch (const BadInput& error) {
@@ -130,10 +164,14 @@ class Console {
     }
   }
 
+  ClientSession& session_;
   Loop& loop_;
   bool is_recording_;
   const radio::Correlator correlator_;
-  const std::string& successor_;
+  bool minds_successor_;
+  std::string successor_;
+  Round control_end_ = 0;  // By status.
+  Round checked_end_ = 0;  // Any successor is known to have the orders before this round.
   radio::Timekeeping timekeeping_;
   ClusterFeeds feeds_;
   radio::Controller controller_;
@@ -141,6 +179,7 @@ class Console {
   std::string unfinished_;
   std::deque<std::pair<std::vector<std::string>, Duration>> typed_;  // Each line's words, and when it came.
   std::size_t ripe_ = 0;                                             // How many of those came before the last status.
+  std::size_t vetted_ = 0;                                           // And before the last look for a successor.
   bool input_ended_ = false;
   bool mistaken_ = false;
   Lifetime life_;
@@ -153,18 +192,12 @@ int operate(const Options& options) {
   const Graph graph = session.graph();
   if (graph.feeds.empty()) throw BadInput("this graph has no feeds, so there is nothing to operate");
   const bool had_ended = !session.view().plan().under_way();
-  std::string successor;
-  const auto look_for_successor = [&] {
-    if (options.this_run_only) return;
-    try {
-      successor = successor_of(session, session.view().plan(), kSuccessorPeriod);
-    } catch (const Failure&) {  // While the cluster does not answer, no run can be submitted either.
-    }
-  };
-  look_for_successor();
-  Console console(session, graph, options, began_at, successor);
+  Console console(session, graph, options, began_at, options.this_run_only ? "" : find_successor(session).value_or(""));
   const auto is_over = [&] { return console.done() || console.run_ended() || options.cluster.is_stopped(); };
-  while (!session.run_until(is_over, kSuccessorPeriod)) look_for_successor();
+  while (!is_over()) {
+    session.run_until([&] { return is_over() || console.must_look(); }, kNever);
+    if (console.must_look() && !options.cluster.is_stopped()) console.look_for_successor();
+  }
   // An order may still be on its way down a pipe.
   session.run_until([&] { return console.has_unlogged_orders() || console.input_ended(); }, kLastOrderPatience);
   if (console.has_unlogged_orders()) throw Failure("the run has ended, and not every order was logged");

@@ -40,7 +40,8 @@ int receive_for_job(const PacketFlags& flags, const std::filesystem::path& memor
   if (flags.listen.empty()) throw BadInput("a receiver that the cluster keeps needs --listen");
   EventLoop loop;
   Intake intake(flags, true);
-  const StreamJob job = JobFile::parse(read_text(memory / JobFile::kName).value_or("")).job;
+  const JobFile job_file = JobFile::parse(read_text(memory / JobFile::kName).value_or(""));
+  const StreamJob& job = job_file.job;
   if (job.frame_bytes == 0) throw Failure(memory.string() + " has no job");
   radio::VdifOptions stream = stream_of(flags, job);
   const double bytes_per_s = flags.make_receiver(stream, true)->bytes_per_s();
@@ -81,7 +82,7 @@ int receive_for_job(const PacketFlags& flags, const std::filesystem::path& memor
     if (complaint.empty() && loop.now() - complained_at < kComplaintLifetime) return;
     if (complaint != told && write_text(memory / kComplaintFile, complaint)) told = std::move(complaint);
   };
-  const StreamWriter writer(loop, memory, intake, *receiver);
+  const StreamWriter writer(loop, memory, intake, *receiver, job_file.opening);
   intake.start(loop, *receiver);
   complain();
   const Ticker complainer(loop, 1s, complain);

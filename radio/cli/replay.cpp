@@ -5,8 +5,11 @@
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/handover.hpp"
+#include "cli/common/orders_flag.hpp"
 #include "cli/common/succession.hpp"
 #include "linux/cluster/described_run.hpp"
+#include "linux/graph/load_graph.hpp"
+#include "radio/cli/logged_corrections.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/earlier_orders.hpp"
 #include "radio/correlator/first_orders.hpp"
@@ -43,16 +46,33 @@ std::vector<InheritedList> inherit(const Graph& source, const std::vector<std::i
 
 const Handover kHandover(radio::takes_orders, hand_over, orders_of, inherit, {"orders", "order_grid"});
 
+const OrdersFlag kOrdersFlag([](const Graph& graph, const std::string& path, bool throughout) {
+  return radio::obey_from_the_start(
+      path, [](const std::string& file) { return read_file(file); },
+      throughout ? radio::Lasting::throughout : radio::Lasting::until_replaced, graph);
+});
+
+// How far the run has had orders, and those.
+std::pair<Round, radio::LoggedOrders> latest_orders(const ClusterLocation& cluster, const DescribedRun& run) {
+  if (run.plan.options.rerun || cluster.is_stopped()) {
+    const Rounds last = radio::last_stretch(cluster);
+    return {last.end, radio::logged_corrections(cluster, run.graph, last).orders};
+  }
+  const OrdersSoFar so_far = orders_so_far(cluster, run.plan.name, kHandover);
+  const LogId control = run.plan.find_log(radio::Correlator::in(run.graph).control, true);
+  return {so_far.status.logs.at(control).committed, radio::orders_of({.params = {{"orders", so_far.orders}}})};
+}
+
 int print_orders(ClusterLocation cluster) {
   const DescribedRun run = DescribedRun::at(cluster);
-  const std::string control = radio::Correlator::in(run.graph).control;
+  std::ignore = radio::Correlator::in(run.graph);  // It refuses any other graph.
   if (!radio::takes_orders(run.graph)) {
     fmt::print("{}", fmt::join(radio::corrections_in_force(run.graph), ""));
     return 0;
   }
-  const OrdersSoFar so_far = orders_so_far(cluster, run.plan.name, kHandover);
-  const radio::LoggedOrders logged = radio::orders_of({.params = {{"orders", so_far.orders}}});
-  const Round round = so_far.status.logs.at(run.plan.find_log(control, true)).committed;
+  radio::LoggedOrders logged;
+  Round round = 0;
+  std::tie(round, logged) = latest_orders(cluster, run);
   fmt::print("# In force at round {}\n{}", round,
              fmt::join(radio::corrections_in_force(run.graph, &logged, round), ""));
   const auto is_to_come = [&](const radio::LoggedOrder& order) {
@@ -66,7 +86,7 @@ int print_orders(ClusterLocation cluster) {
 Action define(CLI::App& app) {
   const auto cluster = std::make_shared<ClusterOptions>();
   cluster->add_to(app);
-  app.footer("`correlator --orders` and `recorrelate --orders` read what it prints.");
+  app.footer("`correlator`, `submit`, `recorrelate` and `replay` take what it prints as --orders.");
   return [cluster] { return print_orders(*cluster); };
 }
 

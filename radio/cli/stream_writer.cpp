@@ -11,10 +11,11 @@ constexpr Duration kLeastSilence = 200ms;
 }  // namespace
 
 StreamWriter::StreamWriter(Loop& loop, const std::filesystem::path& memory, const Intake& intake,
-                           radio::Receiver& receiver)
+                           radio::Receiver& receiver, std::uint64_t opening)
     : loop_(loop),
       intake_(intake),
       receiver_(receiver),
+      opening_(opening),
       ring_(memory / kRingFile, receiver.bytes_per_s(), receiver.sequence().hold),
       seasoned_(receiver.backlog().end()),
       heard_at_(loop.now()),
@@ -46,7 +47,8 @@ void StreamWriter::write() {
 
   const Time listened_at = intake_.ended() ? now : intake_.listened_at();
   heard_at_ = std::max({heard_at_, receiver_.sequencer().heard_at(), intake_.cut_off_at()});
-  ring_.tell({listened_at, heard_at_, static_cast<Round>(settled), is_hearing(listened_at)});
+  const std::uint64_t opening = intake_.interrupted() ? 0 : opening_;
+  ring_.tell({listened_at, heard_at_, static_cast<Round>(settled), is_hearing(listened_at), opening});
 }
 
 bool StreamWriter::is_hearing(Time now) const {

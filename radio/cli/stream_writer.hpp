@@ -8,8 +8,9 @@ namespace tidelock::cli {
 
 class StreamWriter {
  public:
-  // `memory` is the stream's folder there. Throws Failure if the stream has a writer.
-  StreamWriter(Loop& loop, const std::filesystem::path& memory, const Intake& intake, radio::Receiver& receiver);
+  // `memory` is the stream's folder there, and `opening` its job's. Throws Failure if the stream has a writer.
+  StreamWriter(Loop& loop, const std::filesystem::path& memory, const Intake& intake, radio::Receiver& receiver,
+               std::uint64_t opening = 0);
 
   ~StreamWriter();  // Writes the last samples too.
 
@@ -22,6 +23,7 @@ class StreamWriter {
   Loop& loop_;
   const Intake& intake_;
   radio::Receiver& receiver_;
+  std::uint64_t opening_;
   SampleRingWriter ring_;
   radio::Position seasoned_;  // Settled since the last writing, so a rival of its packets has had time to come.
   Time heard_at_;

@@ -8,6 +8,7 @@
 #include "radio/cli/frame_flags.hpp"
 #include "radio/cli/vdif_flags.hpp"
 #include "radio/cli/vdif_input.hpp"
+#include "radio/correlator/correlator.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -29,18 +30,19 @@ void refuse_boards(const Graph& graph) {
 }
 
 // The frames do not wait for the cluster, and go on whatever becomes of the watch.
-void convert_as_attended_source(radio::VdifOptions stream, const Graph& graph, const SourceJob& job) {
-  FlagWatch watch(radio::Correlator::in(graph), job.feeds);
+void convert_as_watched_source(radio::VdifOptions stream, const SourceJob& job) {
+  FlagWatch watch(job.feeds.front());
   stream.is_spared = std::bind_front(&FlagWatch::is_spared, &watch);
   std::jthread watcher;
   const auto converting = std::make_shared<bool>();  // It ends before the thread is joined.
   watcher = start_thread("flag-watch", [&watch, converting = std::weak_ptr(converting)] {
     try {
       ClientSession session(ClusterLocation{}.resolve());
-      const Ticker ticker(session.loop(), FlagWatch::kPeriod, [&] { watch.look(session.view()); });
+      std::optional<ControlCall> call;
+      const Ticker ticker(session.loop(), FlagWatch::kPeriod, [&] { watch.look(session.view(), call); });
       session.run_until([&] { return converting.expired(); });
     } catch (const std::exception& error) {
-      fmt::print(stderr, "cannot follow the attendant: {}\n", error.what());
+      fmt::print(stderr, "cannot follow the run: {}\n", error.what());
     }
   });
   convert_standard_input(stream, STDOUT_FILENO);
@@ -66,7 +68,7 @@ int print_frames(const Options& options) {
     };
   }
   if (source != nullptr && stream.flag_silent != kNever) {
-    convert_as_attended_source(stream, graph, source->job);
+    convert_as_watched_source(stream, source->job);
   } else {
     convert_standard_input(stream, STDOUT_FILENO);
   }
@@ -99,10 +101,11 @@ FeedFormat::Open define_feed(CLI::App& app) {
     // A source has no next file, and nobody to read its exit code.
     if (SourceEnvironment::of_this_process() == nullptr) options.vouches_below = wanted.end;
     if (options.flag_silent == kNever) return std::make_unique<VdifPipe>(options);
-    const auto watch = std::make_shared<FlagWatch>(radio::Correlator::in(graph), std::vector{log.name});
+    const auto watch = std::make_shared<FlagWatch>(log.name);
     options.is_spared = std::bind_front(&FlagWatch::is_spared, watch);
     auto pipe = std::make_unique<VdifPipe>(options);
-    pipe->meanwhile(session.loop(), FlagWatch::kPeriod, [watch, &session] { watch->look(session.view()); });
+    const auto call = std::make_shared<std::optional<ControlCall>>();
+    pipe->meanwhile(session.loop(), FlagWatch::kPeriod, [=, &session] { watch->look(session.view(), *call); });
     return pipe;
   };
 }

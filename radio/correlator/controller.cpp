@@ -6,7 +6,7 @@
 namespace tidelock::radio {
 namespace {
 
-constexpr Duration kWatch = 1s;     // Several times what the attendant's flags come apart.
+constexpr Duration kWatch = 1s;     // Several times what a head's flags come apart.
 constexpr double kMostPutOffS = 2;  // By which other orders may delay one for `now`.
 
 Round flagged(const Progress& progress, const std::string& feed) {
@@ -244,6 +244,7 @@ Round Controller::leap() const {
 void Controller::confirm_orders() {
   while (control_ && unconfirmed_.front().carrier.value_or(kForever) < control_->acked()) {
     const Unconfirmed& sent = unconfirmed_.front();
+    logged_end_ = *sent.carrier + 1;
     if (sent.completes) say_(sent.completes->confirmation(*sent.carrier, correlator_));
     unconfirmed_.pop_front();
     refusals_ = 0;

@@ -33,6 +33,7 @@ class Controller {
   bool has_kept_to_clock() const { return has_kept_to_clock_; }
   void advance();  // Call it after obey() or observe(), and when a writer has news.
   bool has_unlogged_orders() const { return !unconfirmed_.empty(); }
+  Round logged_end() const { return logged_end_; }  // Of the control feed: the round after its last confirmed order.
   bool idle() const { return unconfirmed_.empty() && missing_.empty(); }
 
  private:
@@ -83,6 +84,7 @@ class Controller {
   unsigned refusals_ = 0;                            // In a row, since the attendant got there first.
   bool has_kept_to_clock_ = false;
   Round first_carrier_ = 0;
+  Round logged_end_ = 0;
   Queue unconfirmed_;
   std::map<std::string, StandIn> missing_;
   std::map<std::string, Round> new_flags_;  // By feed: how many it has been seen to get since its last sample.

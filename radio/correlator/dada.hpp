@@ -5,6 +5,6 @@
 
 namespace tidelock::radio {
 
-std::string dada_header(const Correlator& correlator, Rounds span);  // For one input.
+std::string dada_header(const Correlator& correlator, std::size_t band, Rounds span);  // For one input.
 
 }  // namespace tidelock::radio

@@ -116,14 +116,22 @@ void complete(Design& design, std::size_t days) {
   insist(design.integration != 0 && design.integration % transform.integration_step() == 0,
          fmt::format("make the integration a multiple of {} rounds", transform.integration_step()));
   insist((transform.cell_rounds() == 1 && !transform.is_zoom()) ||
-             (design.spectrum_stages.empty() && design.array_stages.empty()),
-         "a spectrum or array stage needs every channel in every round: give no zoom, and a frame of 32 bytes for each "
+             (design.spectrum_stages.empty() && design.array_stages.empty() && design.triggers.empty()),
+         "a trigger, or a spectrum or array stage needs every channel in every round: give no zoom, and a frame of 32 "
+         "bytes for each "
          "channel");
   insist(design.beam_average == 0 || kSpectraPerRound % design.beam_average == 0,
          "average a beam over 1, 2, 4, 8 or 16 spectra");
   for (const Beam& beam : design.beams) {
     insist(std::ranges::count(design.beams, beam.name, &Beam::name) == 1 && !beam.name.starts_with("visibilities"),
            fmt::format("the name '{}' is taken; give each beam its own", beam.name));
+  }
+  for (const UserStage& trigger : design.triggers) {
+    const auto is_followed = [&](const UserStage& stage) { return stage.type.name == trigger.follows; };
+    insist(
+        trigger.follows.empty() || std::ranges::count(design.beams, trigger.follows, &Beam::name) > 0 ||
+            std::ranges::any_of(design.array_stages, is_followed),
+        fmt::format("there is no --beam or --array-stage '{}' for '{}' to follow", trigger.follows, trigger.type.name));
   }
   check_bands(design);
   check_lines(design);

@@ -15,11 +15,12 @@
 namespace tidelock::radio {
 
 // A stage of the user's own. Besides `params`, it is given those of `channels`, `first_channel`, `input`,
-// `polarisations` and `lag` that it takes and that make sense in its place.
+// `polarisations`, `lag`, `round_s`, `clock` and `frequencies` that it takes and that make sense in its place.
 struct UserStage {
   StageType type;
   std::string params;             // As in a graph file: gain = 2, name = "x"
   std::size_t channel_bytes = 0;  // That an array stage writes for each channel in a round.
+  std::string follows = {};       // Of a trigger: a beam or an array stage, or nothing for all the channels.
 };
 
 struct Design {
@@ -77,6 +78,7 @@ struct Design {
   std::vector<UserStage> voltage_stages;   // For each input, before its filter bank.
   std::vector<UserStage> spectrum_stages;  // For each input, after it.
   std::vector<UserStage> array_stages;     // Beside each engine, with all inputs. Each has an output of its name.
+  std::vector<UserStage> triggers;         // Likewise, but each is one node, and writes an Event.
 
   std::uint32_t delay = 0;  // Of every link. With 0 for both, they follow from the latency.
   std::uint32_t bound = 0;
@@ -86,6 +88,8 @@ struct Design {
   Boarding boarding;
   bool is_channelised = false;  // The antennas send spectra.
 
+  // Whether the spectra go to more than the engines.
+  bool shares_spectra() const { return !array_stages.empty() || !beams.empty() || !triggers.empty(); }
   std::size_t bands() const { return 1 + higher_bands_hz.size(); }
   double band_hz(std::size_t band) const { return band == 0 ? observation.frequency_hz : higher_bands_hz[band - 1]; }
   std::vector<Board> boards() const;

@@ -20,7 +20,8 @@ std::size_t engines_for_real_time(const Design& design) {
 
 // A user's stage gets whole cells.
 bool can_slice(const Design& design, std::size_t slices) {
-  return slices <= kMaxTimeSlices && design.spectrum_stages.empty() && design.array_stages.empty();
+  return slices <= kMaxTimeSlices && design.spectrum_stages.empty() && design.array_stages.empty() &&
+         design.triggers.empty();
 }
 
 Division divide_among_engines(const Design& design) {

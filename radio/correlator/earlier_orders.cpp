@@ -1,5 +1,8 @@
 #include "radio/correlator/earlier_orders.hpp"
 
+#include <utility>
+
+#include "graph/section.hpp"
 #include "graph/stage_state.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/scans.hpp"
@@ -79,6 +82,98 @@ void pass_on_grid(const Graph& source, Graph& graph) {
   insist(std::ranges::equal(scans_of(*before), scans_of(*now), {}, &Scan::from, &Scan::from),
          "the graph has its scans' times only to an integration, so the run's orders could miss them; write it again "
          "with `tidelock correlator`");
+}
+
+// By node: the parameters that the graph's file states. A node's own have the defaults filled in.
+using Stated = std::map<std::string, Value>;
+std::vector<Stated> stated_in(const Graph& graph) {
+  std::vector<Stated> stated;
+  const Section file = Section::parse(graph.text, graph.name);
+  const Stated for_all = file.table("defaults").table("params").values();
+  for (const Section& node : file.tables("node")) {
+    Stated& own = stated.emplace_back(node.table("params").values());
+    for (const char* name : {"gain", "phase", "delay", "delay_rate", "bandpass"}) {
+      if (for_all.contains(name)) own.try_emplace(name, for_all.at(name));
+    }
+  }
+  stated.resize(graph.nodes.size());
+  return stated;
+}
+
+// Of a filter bank's first corrections: the fields that it states, even at their defaults, and the old one did not so.
+std::uint16_t fields_set_anew(const Stated& old, const Stated& bank) {
+  const auto is_new = [&](const char* name) {
+    return bank.contains(name) && (!old.contains(name) || old.at(name) != bank.at(name));
+  };
+  return (is_new("gain") ? Correction::kGain : 0) | (is_new("phase") ? Correction::kPhase : 0) |
+         (is_new("delay") || is_new("delay_rate") ? Correction::kDelay : 0) |
+         (is_new("bandpass") ? Correction::kChannels : 0);
+}
+
+// The filter bank that had the same input and band.
+std::optional<NodeId> counterpart(const Graph& source, const Graph& graph, const NodeSpec& bank) {
+  const std::string input = input_of(graph, bank);
+  const auto old = std::ranges::find_if(source.nodes, [&](const NodeSpec& node) {
+    return is_filter_bank(node) && band_of({node.params}) == band_of({bank.params}) && input_of(source, node) == input;
+  });
+  return old == source.nodes.end() ? std::nullopt : std::optional<NodeId>(old - source.nodes.begin());
+}
+
+// Logged orders replace a graph's own values, and nothing says which of the two was meant. Flags are always meant.
+void refuse_to_override(const std::string& input, std::uint16_t fields, const LoggedOrders& orders) {
+  const auto overrides = [&](const LoggedOrder& order) {
+    if (!order.is_correction()) return false;
+    const Correction given = order.correction();
+    if ((given.fields & Correction::kChannels) != 0) return given.gain != 0 && (fields & Correction::kChannels) != 0;
+    return (given.fields & fields & ~(given.gain == 0 ? Correction::kGain : 0)) != 0;
+  };
+  insist(std::ranges::none_of(orders, overrides),
+         "the graph has a new gain, phase or delay for " + input +
+             ", which the old run's orders would replace; leave that out of the graph and give it to `operate`, or "
+             "submit with --after none");
+}
+
+// Of a filter bank's first corrections: those that differ from the default, and that no order has replaced by then.
+Stated first_values_in_force(const NodeSpec& bank, const LoggedOrders& orders, Round round) {
+  Stated values;
+  for (const char* name : {"gain", "phase", "delay", "delay_rate"}) {
+    const double unset = std::string_view(name) == "gain" ? 1 : 0;
+    if (value_or({bank.params}, name, unset) != unset) values[name] = bank.params.at(name);
+  }
+  if (!value_or({bank.params}, "bandpass", std::vector<double>{}).empty())
+    values["bandpass"] = bank.params.at("bandpass");
+  if (values.empty() || !takes_orders(bank)) return values;
+  const auto input = known_as({bank.params});
+  for (const LoggedOrder& order : orders) {
+    if (!order.is_correction()) continue;
+    const Correction given = order.correction();
+    const auto has = [&](std::uint16_t field) { return (given.fields & field) != 0; };
+    if (given.input != Correction::kAllInputs && std::cmp_not_equal(given.input, input)) continue;
+    if (has(Correction::kChannels) || std::max(order.round, given.from) > round) continue;
+    if (has(Correction::kGain)) values.erase("gain");
+    if (has(Correction::kPhase)) values.erase("phase");
+    if (has(Correction::kDelay)) values.erase("delay");
+    if (has(Correction::kDelay) && !has(Correction::kKeepsRate)) values.erase("delay_rate");
+  }
+  return values;
+}
+
+// Only logged orders are handed on. What the old graph began with, the new one has to state, if only as a reset.
+void refuse_to_drop(const Graph& source, const LoggedOrders& orders, Round begins, const Graph& graph) {
+  std::vector<Stated> stated;
+  for (const NodeSpec& old : source.nodes) {
+    if (!is_filter_bank(old)) continue;
+    const Stated values = first_values_in_force(old, orders, begins);
+    const std::optional<NodeId> heir = values.empty() ? std::nullopt : counterpart(graph, source, old);
+    if (!heir) continue;
+    if (stated.empty()) stated = stated_in(graph);
+    for (const auto& [name, value] : values) {
+      insist(stated[*heir].contains(name) || (name == "delay_rate" && stated[*heir].contains("delay")),
+             fmt::format("the old run began with a {} for {}, and the graph has none; write the graph with `correlator "
+                         "--orders` and the old run's file, or with a file that resets it, or submit with --after none",
+                         name, input_of(source, old)));
+    }
+  }
 }
 
 // For each node that takes orders: those that concern it.
@@ -180,6 +275,10 @@ LoggedOrders orders_before(const Graph& source, Round cut, const StateOf& state_
 
 std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrders& orders, Round begins,
                                           const Graph& graph) {
+  if (orders.empty()) {
+    refuse_to_drop(source, orders, begins, graph);
+    return {};
+  }
   insist(takes_orders(graph), "the graph takes no orders; write it with `correlator --control`, or give --after none");
   const OrderGrid night = grid_of(source).value_or(OrderGrid{.integration = 1});
   const bool has_its_channels = grid_of(graph).value_or(OrderGrid{}).channels == night.channels;
@@ -205,10 +304,16 @@ std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrder
     inherited.push_back(order.round > begins ? given_in_advance(order, begins, night, source.rate) : order);
   }
   std::vector<InheritedList> lists;
+  const std::vector<Stated> stated_before = stated_in(source);
+  const std::vector<Stated> stated = stated_in(graph);
   for (const auto& [node, own] : deal_out(inherited, graph)) {
+    const NodeSpec& spec = graph.nodes[node];
+    if (const auto old = is_filter_bank(spec) ? counterpart(source, graph, spec) : std::nullopt)
+      refuse_to_override(input_of(graph, spec), fields_set_anew(stated_before[*old], stated[node]), own);
     if (!own.empty())
       lists.push_back({graph.nodes[node].name, "orders", std::get<std::vector<std::int64_t>>(to_parameter(own))});
   }
+  refuse_to_drop(source, orders, begins, graph);
   return lists;
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <set>
 
 #include "radio/correlator/correlator.hpp"
 
@@ -17,7 +16,6 @@ class FeedWriter {
   virtual Round room() const = 0;  // How many frames the next push may have.
   // The round for which another client has logged other bytes; or the feed's end, if this began beyond it.
   virtual std::optional<Round> refused_at() const = 0;
-  virtual bool met_trim() const { return false; }  // It was refused only because that round is no longer kept.
   virtual void push(Buffer frames) = 0;
 };
 
@@ -28,9 +26,6 @@ struct Progress {
   Time now{};
   std::map<std::string, Round> acked;    // By feed.
   Round filtered = 0;                    // By the slowest filter bank. It sets the pace if no antenna is a feed.
-  std::set<std::string> held_back;       // Feeds whose sources the cluster reads no further, until the graph goes on.
-  std::set<std::string> catching_up;     // Feeds whose sources are printing rounds that the log has.
-  std::set<std::string> collected;       // Feeds that have receivers, which only their heads flag.
   Round rounds = kForever;               // At which the run ends.
   std::map<std::string, Round> flagged;  // By feed: how many rounds are flags for want of samples.
   Round begins = 0;                      // Of the control feed. A guest's may be still to come.

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "graph/section.hpp"
+#include "radio/correlator/recording.hpp"
 #include "radio/stages/filter_bank.hpp"
 
 namespace tidelock::radio {
@@ -40,6 +42,7 @@ void obey(Correction correction, std::size_t input, Lasting lasting, Design& des
     late = {correction.delay_s, (correction.fields & Correction::kKeepsRate) != 0 ? late.rate : correction.delay_rate};
     insist(late.is_plausible(), "keep a delay within 1 ms, and a rate within 1e-8");
   }
+  own.given |= correction.fields;
   if (lasting == Lasting::throughout) own.fixed |= correction.fields & ~Correction::kKeepsRate;
 }
 
@@ -65,10 +68,8 @@ void list_input(const std::string& input, const Correction& now, double round_se
   if (!values.empty()) lines += fmt::format("correct {}{}\n", input, values);
 }
 
-}  // namespace
-
-void obey_from_the_start(const std::string& path, const Order::ReadFile& read_file, Lasting lasting, Design& design) {
-  const Correlator correlator = listener_of(design);
+void obey_file(const std::string& path, const Order::ReadFile& read_file, const Correlator& correlator, Lasting lasting,
+               Design& design) {
   for_each_line(read_file(path), path, [&](Words words) {
     insist(words[0] == "correct" || words[0] == "gains",
            "only `correct` and `gains` can hold from the first round; give scans as a schedule, or a centre");
@@ -82,6 +83,79 @@ void obey_from_the_start(const std::string& path, const Order::ReadFile& read_fi
         obey(correction, input, lasting, design);
     }
   });
+}
+
+// Those that differ from the filter bank's own. `design` has only the new gains by channel.
+std::map<std::string, Value> parameters_for(const Setup& bank, const Design& design) {
+  const std::size_t input = bank.get("input");
+  const Station& antenna = design.layout[input / design.polarisations];
+  const InputGain& own = antenna.gains[input % design.polarisations];
+  const SignalDelay& late = antenna.late[input % design.polarisations];
+  auto bandpass = bank.get<std::vector<double>>("bandpass");
+  for (const Correction& range : design.gains) {
+    const std::size_t first = std::max(range.first_channel, band_of(bank) * gain_channels(bank));
+    const std::size_t last = std::min(range.last_channel, (band_of(bank) + 1) * gain_channels(bank) - 1);
+    if (range.input != input || first > last) continue;
+    bandpass.insert(bandpass.end(),
+                    {static_cast<double>(first), static_cast<double>(last), range.gain, range.phase_deg});
+  }
+  std::map<std::string, Value> params = {{"gain", own.gain},      {"phase", own.phase_deg},
+                                         {"delay", late.delay_s}, {"delay_rate", late.rate},
+                                         {"bandpass", bandpass},  {"fixed", std::int64_t{own.fixed}}};
+  std::erase_if(params, [&](const auto& param) {
+    return bank.params.contains(param.first) && bank.params.at(param.first) == param.second;
+  });
+  return params;
+}
+
+}  // namespace
+
+void obey_from_the_start(const std::string& path, const Order::ReadFile& read_file, Lasting lasting, Design& design) {
+  obey_file(path, read_file, listener_of(design), lasting, design);
+}
+
+std::string obey_from_the_start(const std::string& path, const Order::ReadFile& read_file, Lasting lasting,
+                                const Graph& graph) {
+  insist(!is_recording(graph), "a recording takes no orders; give them to its guests");
+  Correlator correlator = Correlator::in(graph);
+  correlator.control = "control";
+  correlator.keeps_rates = true;
+  correlator.gain_channels = correlator.bands() * gain_channels(setup_of(graph, correlator.inputs[0].filter_bank));
+  Design design = {.layout = Layout(correlator.antennas()), .polarisations = correlator.polarisations};
+  for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
+    correlator.inputs[input].known_as.reset();
+    read_corrections(setup_of(graph, correlator.inputs[input].filter_bank), design);
+  }
+  obey_file(path, read_file, correlator, lasting, design);
+  std::map<NodeId, std::map<std::string, Value>> changes;
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    if (graph.nodes[id].stage == "filter_bank") changes[id] = parameters_for(setup_of(graph, id), design);
+  }
+  return with_parameters(graph.text, changes);
+}
+
+void read_corrections(const Setup& bank, Design& design) {
+  const std::size_t input = bank.get("input");
+  Station& antenna = design.layout[input / design.polarisations];
+  antenna.late[input % design.polarisations] = {bank.get<double>("delay"), value_or(bank, "delay_rate", 0.0)};
+  antenna.gains[input % design.polarisations] = {bank.get<double>("gain"), bank.get<double>("phase"),
+                                                 fixed_fields(bank)};
+}
+
+std::string line_of(const LoggedOrder& order, const Correlator& correlator) {
+  const Correction given = order.correction();
+  const auto input = std::ranges::find(correlator.inputs, given.input, &Input::known_as);
+  if (input == correlator.inputs.end() && given.input != Correction::kAllInputs) return "";
+  const auto has = [&](std::uint16_t field) { return (given.fields & field) != 0; };
+  const Round from = std::max(given.from, order.round);
+  std::string line = fmt::format("correct {} from={}", input == correlator.inputs.end() ? "all" : input->name, from);
+  if (has(Correction::kChannels)) line += fmt::format(" channels={}-{}", given.first_channel, given.last_channel);
+  if (has(Correction::kGain | Correction::kChannels)) line += fmt::format(" gain={}", given.gain);
+  if (has(Correction::kPhase | Correction::kChannels)) line += fmt::format(" phase={}", given.phase_deg);
+  if (!has(Correction::kDelay)) return line + '\n';
+  const double late_s = static_cast<double>(from - given.from) * correlator.round_seconds();
+  line += fmt::format(" delay={}", given.delay_s + given.delay_rate * late_s);
+  return line + (has(Correction::kKeepsRate) ? "\n" : fmt::format(" rate={}\n", given.delay_rate));
 }
 
 std::vector<std::string> corrections_in_force(const Graph& graph, const LoggedOrders* logged, Round round) {

@@ -1,10 +1,12 @@
 // Lays a Design out as nodes and links.
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "core/checksum.hpp"
 #include "core/types.hpp"
 #include "radio/correlator/division.hpp"
+#include "radio/correlator/sample_times.hpp"
 #include "radio/correlator/source_template.hpp"
 #include "radio/correlator/spans.hpp"
 #include "radio/stages/control.hpp"
@@ -72,6 +74,7 @@ class Writer {
       node("gather_" + stage.type.name, "gather", "");
       output(stage.type.name, "gather_" + stage.type.name, design_.channels * stage.channel_bytes);
     }
+    for (const UserStage& stage : design_.triggers) add_trigger(stage);
     return head() + nodes_ + links_ + outputs_;
   }
 
@@ -96,6 +99,10 @@ class Writer {
   }
 
   std::size_t max_delay() const { return design_.is_channelised ? 0 : design_.layout_delay() + design_.spare_delay; }
+
+  std::size_t held_back() const {
+    return design_.is_channelised ? 0 : max_delay() + (design_.taps - 1) * transform_.channels / 2;
+  }
 
   std::string head() const {
     const Observation& shared = design_.observation;
@@ -127,11 +134,22 @@ class Writer {
     return design_.beams.empty() ? text : text + beams_head();
   }
 
+  // A trigger takes no label, so its beam is formed once more.
+  std::vector<std::pair<std::string, Direction>> beam_readers() const {
+    std::vector<std::pair<std::string, Direction>> readers;
+    for (const Beam& beam : design_.beams) readers.emplace_back("label_" + beam.name, beam.towards);
+    for (const UserStage& trigger : design_.triggers) {
+      const auto beam = std::ranges::find(design_.beams, trigger.follows, &Beam::name);
+      if (beam != design_.beams.end()) readers.emplace_back("gather_" + trigger.type.name, beam->towards);
+    }
+    return readers;
+  }
+
   std::string beams_head() const {
     std::vector<double> directions;
     std::vector<double> positions;
-    for (const Beam& beam : design_.beams)
-      directions.insert(directions.end(), {beam.towards.ra_deg, beam.towards.dec_deg});
+    for (const auto& [reader, towards] : beam_readers())
+      directions.insert(directions.end(), {towards.ra_deg, towards.dec_deg});
     for (const Station& antenna : design_.layout) std::ranges::copy(antenna.position, std::back_inserter(positions));
     return fmt::format("directions = {}\npositions = {}\nreach = {:.3g}\n", table_of(directions, 2),
                        table_of(positions, 3), design_.beam_reach_deg());
@@ -188,7 +206,8 @@ class Writer {
     const Station& antenna = design_.layout[input / design_.polarisations];
     const SignalDelay& late = antenna.late[input % design_.polarisations];
     std::string place = fmt::format("input = {}, position = [{}]", input, fmt::join(antenna.position, ", "));
-    if (late.delay_s != 0) place += fmt::format(", delay = {:.16e}", late.delay_s);
+    const bool is_given = (antenna.gains[input % design_.polarisations].given & Correction::kDelay) != 0;
+    if (late.delay_s != 0 || is_given) place += fmt::format(", delay = {:.16e}", late.delay_s);
     if (late.rate != 0) place += fmt::format(", delay_rate = {:.16e}", late.rate);
     if (window != 0) place += fmt::format(", band = {}, frequency = {}", window, design_.band_hz(window));
     return place;
@@ -220,7 +239,9 @@ class Writer {
   std::string gain_of(std::size_t input) const {
     const InputGain& own = design_.layout[input / design_.polarisations].gains[input % design_.polarisations];
     std::string params;
-    if (own.gain != 1 || own.phase_deg != 0) params += fmt::format(", gain = {}, phase = {}", own.gain, own.phase_deg);
+    if (own.gain != 1 || (own.given & Correction::kGain) != 0) params += fmt::format(", gain = {}", own.gain);
+    if (own.phase_deg != 0 || (own.given & Correction::kPhase) != 0)
+      params += fmt::format(", phase = {}", own.phase_deg);
     if (own.fixed != 0) params += fmt::format(", fixed = {}", own.fixed);
     return params;
   }
@@ -242,7 +263,8 @@ class Writer {
     for (std::size_t index = 0; index < stages.size(); ++index) {
       const Node next = {fmt::format("{}{}_{}", what, index, lane), last.path + spans_.hop};
       user_node(next.name, stages[index],
-                {{"channels", frame_bytes() / sizeof(Cell)}, {"input", input}, {"lag", next.path.delay}});
+                {{"channels", frame_bytes() / sizeof(Cell)}, {"input", input}, {"lag", next.path.delay}},
+                &stages == &design_.spectrum_stages ? held_back() : 0);
       link(last.name, next.name, frame_bytes());
       last = next;
     }
@@ -283,7 +305,7 @@ class Writer {
   }
 
   Node add_engine(std::size_t number, std::size_t band) {
-    if (!design_.array_stages.empty() || !design_.beams.empty()) return add_engine_with_others(number, band);
+    if (design_.shares_spectra()) return add_engine_with_others(number, band);
     Node engine = add_reader(fmt::format("engine{}", number), band);
     engine_node(engine, band);
     return engine;
@@ -312,10 +334,16 @@ class Writer {
     for (const UserStage& stage : design_.array_stages) {
       const std::string name = fmt::format("{}{}", stage.type.name, band);
       user_node(name, stage,
-                {{"channels", width}, {"first_channel", division_.first_channel(band)}, {"lag", engine.path.delay}});
+                {{"channels", width}, {"first_channel", division_.first_channel(band)}, {"lag", engine.path.delay}},
+                held_back(), {first_channel(band), first_channel(band) + width});
       link(whole.name, name, inputs() * share_bytes(band));
       link(name, "gather_" + stage.type.name, width * stage.channel_bytes, spans_.deep);
     }
+    for (const UserStage& stage : design_.triggers) {
+      if (stage.follows.empty())
+        link(whole.name, "gather_" + stage.type.name, inputs() * share_bytes(band), spans_.deep);
+    }
+    whole_path_ = whole.path;
     if (design_.beams.empty()) return engine;
     const Node former = {fmt::format("beams{}", number), engine.path};
     link(whole.name, former.name, inputs() * share_bytes(band));
@@ -337,12 +365,11 @@ class Writer {
              "channels = {}, first_channel = {}, band_channels = {}, real = {}, polarisations = {}, average = {}, "
              "held_back = {}, lag = {}, control = {}{}{}",
              channels(band), transform_.first_kept + first_channel(band), transform_.channels, design_.real,
-             design_.polarisations, average, max_delay() + (design_.taps - 1) * transform_.channels / 2,
-             former.path.delay, design_.control, time_slices(),
+             design_.polarisations, average, held_back(), former.path.delay, design_.control, time_slices(),
              slice == 0 ? "" : fmt::format(", time_slice = {}", slice)));
     link_control(former);
     const std::size_t bytes = division_.width(band) * spectra / average * sizeof(float);
-    for (const Beam& beam : design_.beams) link(former.name, "label_" + beam.name, bytes, spans_.deep);
+    for (const auto& [reader, towards] : beam_readers()) link(former.name, reader, bytes, spans_.deep);
     beam_bytes_ += bytes;
     beam_lag_ = (former.path + spans_.deep).delay;
   }
@@ -353,6 +380,23 @@ class Writer {
          fmt::format("lag = {}, design = {}, graph_checksum = 0", beam_lag_,
                      checksum(std::as_bytes(std::span(so_far)))));
     output(beam.name, "label_" + beam.name, sizeof(Label) + beam_bytes_);
+  }
+
+  void add_trigger(const UserStage& stage) {
+    const std::string& name = stage.type.name;
+    const auto array =
+        std::ranges::find(design_.array_stages, stage.follows, [](const UserStage& each) { return each.type.name; });
+    const bool follows_array = array != design_.array_stages.end();
+    const std::size_t channels = design_.bands() * design_.channels;
+    const std::size_t bytes = follows_array           ? channels * array->channel_bytes
+                              : stage.follows.empty() ? channels * inputs() * sizeof(Cell)
+                                                      : beam_bytes_;
+    const Span gathered = (stage.follows.empty() ? whole_path_ : whole_path_ + spans_.hop) + spans_.deep;
+    if (!follows_array) node("gather_" + name, "gather", "");
+    user_node(name, stage, {{"channels", channels}, {"lag", (gathered + spans_.hop).delay}}, held_back(),
+              {0, channels});
+    link("gather_" + (follows_array ? stage.follows : name), name, bytes);
+    output(name, name, sizeof(Event));
   }
 
   std::string numbered(const char* name, std::size_t output) const {
@@ -393,11 +437,32 @@ class Writer {
     output(numbered("visibilities", number), name, frame);
   }
 
-  void user_node(const std::string& name, const UserStage& stage, std::map<std::string, std::size_t> offered) {
-    offered["polarisations"] = design_.polarisations;
+  std::string frequencies_of(std::pair<std::size_t, std::size_t> channels) const {
+    const double width_hz = design_.observation.bandwidth_hz;
+    std::vector<double> hz;
+    for (std::size_t channel = channels.first; channel < channels.second; ++channel) {
+      const double share = static_cast<double>(channel % design_.channels) / static_cast<double>(design_.channels);
+      hz.push_back(design_.band_hz(channel / design_.channels) + (share - (design_.real ? 0 : 0.5)) * width_hz);
+    }
+    return fmt::format("[{}]", fmt::join(hz, ", "));
+  }
+
+  // `channels` are the first and the end, counted through all the bands.
+  void user_node(const std::string& name, const UserStage& stage, const std::map<std::string, std::size_t>& counts,
+                 std::size_t held, std::pair<std::size_t, std::size_t> channels = {}) {
+    const SampleClock clock = sample_clock(design_.observation, design_.round_seconds(), counts.at("lag"), held);
+    std::map<std::string, std::string> offered = {
+        {"polarisations", std::to_string(design_.polarisations)},
+        {"round_s", fmt::format("{}", clock.round_s)},
+        {"clock", fmt::format("[{}, {}, {}, {}]", clock.start, clock.first_s, clock.round_s, clock.leap_s)}};
+    if (channels.second > 0) offered["frequencies"] = frequencies_of(channels);
+    for (const auto& [key, count] : counts) offered[key] = std::to_string(count);
     std::vector<std::string> params;
     for (const Parameter& taken : stage.type.params) {
-      if (offered.contains(taken.name)) params.push_back(fmt::format("{} = {}", taken.name, offered[taken.name]));
+      // A stage that is older than `clock` and the like may have a parameter of its own by such a name.
+      if (!offered.contains(taken.name) || std::regex_search(stage.params, std::regex("\\b" + taken.name + " *=")))
+        continue;
+      params.push_back(fmt::format("{} = {}", taken.name, offered[taken.name]));
     }
     if (!stage.params.empty()) params.push_back(stage.params);
     node(name, stage.type.name, fmt::format("{}", fmt::join(params, ", ")));
@@ -432,6 +497,7 @@ class Writer {
   const Spans spans_;
   std::vector<std::vector<Node>> spectra_;  // By window and input: the node whose ports go to the engines.
   std::vector<Readers> readers_;
+  Span whole_path_;  // To the nodes that share each band.
   Round beam_lag_ = 0;
   std::size_t beam_bytes_ = 0;  // Of each beam, from all bands.
   std::string nodes_;

@@ -24,6 +24,7 @@ struct InputGain {
   double gain = 1;
   double phase_deg = 0;
   std::uint16_t fixed = 0;  // The fields of a Correction that logged orders leave as they are.
+  std::uint16_t given = 0;  // Those that the user has set. The graph states them even if they have their defaults.
 };
 
 struct Station {

@@ -22,7 +22,7 @@ Graph parse(const std::string& text) { return parse_graph(text, "the recording's
 std::string write_recording(Design design) {
   insist(!design.simulated, "a simulated sky has no feeds to record; leave out --simulate");
   insist(design.plugins.empty() && design.voltage_stages.empty() && design.spectrum_stages.empty() &&
-             design.array_stages.empty() && design.gains.empty() && design.beams.empty() &&
+             design.array_stages.empty() && design.triggers.empty() && design.gains.empty() && design.beams.empty() &&
              (!design.control || design.flag_silent_s > 0),
          "a recording computes nothing, and takes no orders; give stages, gains, beams and --control to its guests");
   design.engines = design.outputs = 1;  // For the fewest links.

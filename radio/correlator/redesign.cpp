@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "radio/correlator/first_orders.hpp"
 #include "radio/correlator/recording.hpp"
 #include "radio/stages/filter_bank.hpp"
 
@@ -23,10 +24,7 @@ void read_filter_bank(const Graph& graph, NodeId id, Design& design) {
     range.input = static_cast<std::uint16_t>(input);
     design.gains.push_back(range);
   }
-  design.layout[input / design.polarisations].late[input % design.polarisations] = {setup.get<double>("delay"),
-                                                                                    value_or(setup, "delay_rate", 0.0)};
-  design.layout[input / design.polarisations].gains[input % design.polarisations] = {
-      setup.get<double>("gain"), setup.get<double>("phase"), fixed_fields(setup)};
+  read_corrections(setup, design);
   design.gain_channels = gain_channels(setup);
   design.known_as[input] = known_as(setup);
   design.kurtosis_sigmas = value_or(setup, "kurtosis", 0.0);

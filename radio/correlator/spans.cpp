@@ -17,9 +17,8 @@ Span half_full(Round delay) { return {delay, 2 * delay}; }
 // On the longest path, but for the two deep ones.
 Round count_hops(const Design& design, const Division& division) {
   const std::size_t after_filter = design.spectrum_stages.size() + (design.spectrum_stages.empty() ? 0 : 1);
-  const bool shares_band = !design.array_stages.empty() || !design.beams.empty();
   const std::size_t before_filter = design.voltage_stages.size() + (design.boards().empty() ? 0 : 1);
-  return before_filter + 1 + after_filter + (shares_band ? 1 : 0) + (division.time_slices > 1 ? 1 : 0);
+  return before_filter + 1 + after_filter + (design.shares_spectra() ? 1 : 0) + (division.time_slices > 1 ? 1 : 0);
 }
 
 // On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup.
@@ -38,6 +37,8 @@ Round affordable_delay(const Design& design, const Division& division, std::size
       std::max({frame_bytes, inputs * share_bytes,
                 design.bands() * slice_bytes(design.channels, inputs, design.integration) / division.outputs});
   for (const UserStage& stage : design.array_stages) widest = std::max(widest, design.channels * stage.channel_bytes);
+  if (std::ranges::count(design.triggers, "", &UserStage::follows) > 0)
+    widest = std::max(widest, design.bands() * inputs * frame_bytes);
   return std::min(kDefaultNodeBytes / widest,
                   kDefaultMachineBytes * design.machines / (2 * inputs * design.bands() * frame_bytes)) /
          2;

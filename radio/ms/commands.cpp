@@ -17,6 +17,7 @@
 #include "linux/graph/load_graph.hpp"
 #include "linux/os/limits.hpp"
 #include "radio/ms/exporter.hpp"
+#include "radio/ms/order_history.hpp"
 #include "radio/ms/picture.hpp"
 
 namespace tidelock::cli {
@@ -154,8 +155,9 @@ class SubBand {
 
   void export_from(Round first) {
     rounds_.first = first;
-    exporter_.emplace(radio::Correlator::in(run_.graph, output_), run_.graph,
-                      export_options(options_, run_.plan.name, first > run_.began(), run_.plan.run));
+    radio::Exporter::Options own = export_options(options_, run_.plan.name, first > run_.began(), run_.plan.run);
+    own.orders_during = [this](Rounds sampled) { return radio::order_history(cluster_, run_.graph, sampled); };
+    exporter_.emplace(radio::Correlator::in(run_.graph, output_), run_.graph, std::move(own));
   }
 
   void read() {

@@ -134,6 +134,8 @@ void Exporter::change_set(const std::function<void()>& change) {
 void Exporter::write(const Integration& integration) {
   auto name = written_ == 0 ? std::make_unique<NameLock>(path_of(integration.scan)) : nullptr;
   if (written_ == 0) begin_set(integration.scan);
+  const Round first = integration.index * correlator_.integration_rounds;
+  sampled_ = {written_ == 0 ? first : sampled_.first, first + correlator_.integration_rounds};
   if (written_before_) {
     if (rounds_.end > written_before_->end) make_way_for_a_longer_set();
     ++written_;
@@ -180,14 +182,29 @@ void Exporter::close() {
   lacks_.clear();
 }
 
+// The data is worth keeping without them.
+std::vector<std::string> Exporter::corrections() const {
+  if (correlator_.control.empty()) return corrections_;
+  std::string reason = "only a run's own logs can tell them";
+  try {
+    if (options_.orders_during) return options_.orders_during(sampled_);
+  } catch (const std::runtime_error& error) {
+    reason = error.what();
+    options_.say(fmt::format("the HISTORY of {} lacks the operators' corrections: {}", path_, reason));
+  }
+  std::vector<std::string> lines = corrections_;
+  lines.push_back(fmt::format("# Any corrections since the run began are left out: {}\n", reason));
+  return lines;
+}
+
 void Exporter::close_set() {
   await_write();
+  const std::vector<std::string> given = corrections();
   const std::vector<std::string> lines = summary();
   if (stand_in_) stand_in_->expect_closing();
   change_set([&] {
     for (const std::string& line : lines) set_->add_history(line);
-    for (const std::string& orders : corrections_) set_->add_history(orders);
-    if (!correlator_.control.empty()) set_->add_history("`tidelock orders` has any corrections since the run began");
+    for (const std::string& orders : given) set_->add_history(orders);
     set_->note(origin());
     set_->close();
   });

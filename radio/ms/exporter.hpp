@@ -24,6 +24,8 @@ class Exporter {
     bool lacks_the_start = false;                             // The run has made rounds before the first that is added.
     // Of the run, if that is known. It then passes over the scans that it has written before, and redoes a partial one.
     std::uint64_t id = 0;
+    // The corrections that those rounds of the antennas had, if the control feed can be read. It may throw.
+    std::function<std::vector<std::string>(Rounds sampled)> orders_during = nullptr;
   };
 
   // Throws BadInput if the path exists.
@@ -59,6 +61,7 @@ class Exporter {
   void count_losses(const Integration& integration);
   std::map<std::string, std::string> origin();
   std::vector<std::string> summary();
+  std::vector<std::string> corrections() const;
 
   const Correlator correlator_;
   const Options options_;
@@ -70,6 +73,7 @@ class Exporter {
 
   // Of the set that is open, or the next.
   Rounds rounds_;
+  Rounds sampled_;
   std::optional<BackgroundSha256> sha256_;
   std::string path_;
   std::uint32_t scan_ = 0;

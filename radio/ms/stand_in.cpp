@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <fstream>
+#include <future>
 
 namespace tidelock::radio {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLock = "table.lock";
+constexpr std::size_t kSyncers = 8;  // A set has a hundred files, and syncs that overlap share one flush of the disk.
 
 // All of the tables that change, but for the tiles and the lock. All tables do when the set is made or closed.
 bool is_rewritten(const fs::path& file, bool all_tables) {
@@ -33,7 +35,13 @@ void sync_tree(const fs::path& set, bool all_tables) {
     if (!entry.is_directory() && file.has_parent_path() && !is_rewritten(file, all_tables)) continue;
     sync_file_range(open_to_sync(changed.emplace_back(entry)).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
-  for (const fs::path& path : changed) sync(path);
+  std::vector<std::future<void>> syncers;
+  for (std::size_t first = 0; first < kSyncers; ++first) {
+    syncers.push_back(std::async(std::launch::async, [&changed, first] {
+      for (std::size_t next = first; next < changed.size(); next += kSyncers) sync(changed[next]);
+    }));
+  }
+  for (std::future<void>& syncer : syncers) syncer.get();
   sync(set);
 }
 

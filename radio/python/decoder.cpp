@@ -6,6 +6,7 @@
 #include "linux/graph/load_graph.hpp"
 #include "python/native/gil.hpp"
 #include "radio/correlator/astrometry.hpp"
+#include "radio/correlator/sample_times.hpp"
 #include "radio/ms/conversion.hpp"
 
 namespace tidelock::python {
@@ -96,6 +97,21 @@ std::unique_ptr<Decoder> of_run(ClusterLocation& cluster, const std::string& out
 }  // namespace
 
 void bind_radio(py::module_& module) {
+  using radio::SampleTimes;
+  py::class_<SampleTimes>(module, "SampleTimes")
+      .def_static(
+          "of_graph",
+          [](const std::string& path, const std::string& log) { return SampleTimes(load_graph(path).graph, log); },
+          py::call_guard<Unlocked>())
+      .def_static(
+          "of_run",
+          [](ClusterLocation& cluster, const std::string& log) {
+            return SampleTimes(DescribedRun::at(cluster).graph, log);
+          },
+          py::call_guard<Unlocked>())
+      .def("unix_ns", [](const SampleTimes& times, const py::array_t<Round>& rounds) {
+        return py::vectorize([&](Round round) { return times.utc(round).time_since_epoch().count(); })(rounds);
+      });
   py::class_<Decoder>(module, "Decoder")
       .def_static("of_graph", of_graph, py::call_guard<Unlocked>())
       .def_static("of_run", of_run, py::call_guard<Unlocked>())

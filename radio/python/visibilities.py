@@ -65,6 +65,22 @@ def follow(cluster: Any, output: str = "visibilities", start: int | None = None,
     return (_label(decoder, [moment]) for moment in moments)
 
 
+def utc(source: Any, log: str, rounds: Any, *, run: str | None = None) -> np.ndarray:
+    """When the first voltage in each of those rounds of an output or a feed was sampled, as datetime64.
+
+    `source` is a cluster or a graph. A round of visibilities has the start of its integration.
+    """
+    wanted = np.asarray(rounds)
+    if wanted.size and (wanted.dtype.kind not in "iu" or wanted.min() < 0 or wanted.max() >= 2 ** 48):
+        raise _native.BadInput("give rounds as whole numbers, from 0 on")
+    if hasattr(source, "_of"):
+        times = _native.SampleTimes.of_run(source._of(run), log)
+    else:
+        with graph_file(source) as path:
+            times = _native.SampleTimes.of_graph(path, log)
+    return np.asarray(times.unix_ns(wanted), "datetime64[ns]")[()]
+
+
 def _open(cluster: Any, output: str, start: int | None, stop: int | None, run: str | None, plain_weights: bool,
           wait: bool) -> tuple[Any, Iterator[dict]]:
     def moments() -> Iterator[dict]:

@@ -90,13 +90,13 @@ void VdifConverter::tick(Duration since_last) {
   stood_for_ = aged == next_ ? stood_for_ + since_last : 0s;
   stuck_ticks_ = aged == next_ && !held_.empty() ? stuck_ticks_ + 1 : 0;
   if (!unproven_.empty()) unproven_for_ += since_last;
-  const bool is_at_risk = (stuck_ticks_ > 1 || !unproven_.empty()) && options_.flag_silent != kNever &&
-                          !(options_.is_spared && options_.is_spared());
   // A stream that is read slowly must not be flagged while it waits for proof.
-  if (is_at_risk && !unproven_.empty() && unproven_for_ >= std::min(options_.flag_silent / 2, kLongestUnproven))
-    pass_on_after([&] { take_proven(rate_.ended(), false); }, 0);
-  if (is_at_risk && stuck_ticks_ > 1 && stood_for_ >= options_.flag_silent)
-    return pass_on_after([&] { give_up_gaps(); }, 0);
+  const bool lacks_proof = !unproven_.empty() && unproven_for_ >= std::min(options_.flag_silent / 2, kLongestUnproven);
+  const bool is_stuck = stuck_ticks_ > 1 && stood_for_ >= options_.flag_silent;
+  if ((lacks_proof || is_stuck) && options_.flag_silent != kNever && !(options_.is_spared && options_.is_spared())) {
+    if (lacks_proof) pass_on_after([&] { take_proven(rate_.ended(), false); }, 0);
+    if (is_stuck) return pass_on_after([&] { give_up_gaps(); }, 0);
+  }
   pass_on(std::ranges::count_if(placed_, [&](const Placed& placed) { return placed.end > aged; }));
 }
 

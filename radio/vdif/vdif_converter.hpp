@@ -36,7 +36,7 @@ struct VdifOptions {
   std::function<bool(Position)> is_logged;
   // Others may flag a feed that has stood still for so long. So the frames behind a gap wait no longer than that,
   Duration flag_silent = kNever;
-  std::function<bool()> is_spared;  // unless this says that nobody is about to. It is asked at each tick of the wait.
+  std::function<bool()> is_spared;  // unless this says that nobody is about to. It is asked at each tick from then on.
   std::function<void(std::int64_t)> on_skipped;  // For each frame before `from`: the round in which it ends.
   bool is_live = false;      // Then frames before round 0 have a wrong date, and do not count as skipped.
   bool trusts_rate = false;  // Frame numbers are not held against it.

@@ -77,6 +77,8 @@ void expand_4_bits(ByteView payload, const VdifChoice& choice, std::byte* values
 std::string VdifDecoder::misfit(const VdifFormat& format) const {
   if (choice_.channel >= format.channels) return fmt::format("it has only channels 0 to {}", format.channels - 1);
   if (choice_.band_edge && format.parts == 1) return "its samples are real; leave out --band-edge";
+  if (format.bits == 1 && !choice_.twos_complement && !choice_.trusts_coding)
+    return "samples of 1 bit do not show their coding; give --trust-coding for VDIF's own, or --twos-complement";
   if (!choice_.real || *choice_.real == (format.parts == 1)) return {};
   return format.parts == 1 ? "its samples are real; write the graph with --real"
                            : "its samples are complex; write the graph without --real";

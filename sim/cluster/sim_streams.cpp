@@ -44,7 +44,7 @@ StreamState SimStreams::look(StreamId name) {
   if (!stream.is_running && stream.users.empty()) state.reception = Reception::closed;
   if (stream.command.starts_with("broken")) state.trouble = "exited with code 2";
   if (!stream.is_running && lacks_port(*this, stream.command)) state.trouble = "Address already in use";
-  state.pid = stream.is_running ? 1 : 0;
+  state.pid = stream.is_running && stream.ends_at == kNever ? stream.starts : 0;
   return state;
 }
 
@@ -121,10 +121,12 @@ void SimStreams::tick() {
     if (has_lost_power) lose_memory(stream);
     if (!computer_.powered()) continue;
     if (stream.is_running && !is_frozen) run_receiver(stream);
-    if (stream.users.empty() && stream.is_running) end_receiver(stream, 0s);
+    if (stream.users.empty() && stream.is_running) stream.ends_at = std::min(stream.ends_at, now() + ending_time);
+    if (now() >= stream.ends_at) end_receiver(stream, 0s);
     if (!stream.is_running && !stream.users.empty() && now() >= stream.starts_at &&
         !stream.command.starts_with("broken") && !lacks_port(*this, stream.command)) {
       stream.is_running = true;
+      ++stream.starts;
       stream.heard_at = stream.wrote_at = now();
       stream.trusts_at = now() + proof_time;
       stream.state.reception = Reception::silent;
@@ -160,6 +162,7 @@ void SimStreams::end_receiver(Stream& stream, Duration pause) {
   for (const auto& [came_at, packet] : std::exchange(stream.queued, {})) lost.add(packet);
   on_lost(stream.antenna(), lost);
   stream.is_running = false;
+  stream.ends_at = kNever;
   stream.starts_at = now() + pause + kStartTime;
 }
 

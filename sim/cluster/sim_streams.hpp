@@ -26,7 +26,8 @@ class SimStreams final : public Streams {
   void freeze_receivers(Duration time) { frozen_until_ = now() + time; }
   bool is_absent(const std::string& antenna) const;
   std::size_t count_running(const std::string& command) const;
-  Duration proof_time{};  // For so long a receiver that has started hears, and holds everything back.
+  Duration proof_time{};   // For so long a receiver that has started hears, and holds everything back.
+  Duration ending_time{};  // For so long one that has been closed goes on, even if it is opened again.
   std::uint64_t bytes_read() const { return bytes_read_; }
   std::function<void(const std::string& antenna, const ByteSet&)> on_lost;     // With a process, or the power.
   std::function<void(const std::string& antenna, const ByteSet&)> on_deleted;  // Since no bookmark has them.
@@ -55,7 +56,9 @@ class SimStreams final : public Streams {
     Round durable_end = 0;                         // What it holds below this is on the disk,
     Round next_durable_end = 0;                    // and below this it soon will be.
     bool is_running = false;
+    int starts = 0;
     Time starts_at{};
+    Time ends_at = kNever;
     Time trusts_at{};
     Time heard_at{};  // Or when it started.
     Time wrote_at{};

@@ -61,9 +61,8 @@ void Visit::judge(LogId log, Round round, ByteView frame) {
     const std::vector<Round> starts = stage_starts(roomy, from - std::min(from, longest_lead(roomy)));
     for (NodeId node = 0; node < graph.nodes.size(); ++node)
       confine(sound_graph_.nodes[node], {starts[node], kForever});
-    reference_.emplace(
-        sound_graph_, cluster_.workload().catalog,
-        [this](LogId feed, Round at, std::span<std::byte> to) { fill_feed(graph.log(feed).name, at, to); });
+    reference_.emplace(sound_graph_, cluster_.workload().catalog,
+                       [this](LogId feed, Round at, std::span<std::byte> to) { fill(graph.log(feed).name, at, to); });
   }
   while (reference_->round() <= round) {
     reference_->step();

@@ -26,6 +26,7 @@ class Visit {
   RunOptions options;
   Kind kind = Kind::sound;
   RunId run = 0;
+  decltype(&fill_feed) fill = fill_feed;
 
  private:
   Process& read(LogId log, Round first, bool follow);

@@ -77,14 +77,16 @@ void Aftermath::act_as_operator() {
         code.w == code.n && absent > 0 && absent + std::ranges::count_if(members, restarted) == code.n;
     if (absent + suspects <= code.w - code.k && !too_old && !all_may_be_old) {
       // So do four, if two are old and one lagged. Once the absent one is known to be lost, that would be three losses.
-      const bool four_may_be_old = code == Code{1, 3, 4} && std::ranges::count_if(members, restarted) >= 2;
+      // And five of which two are gone, but not if only one is.
+      const bool is_down_to_three = code == Code{1, 3, 4} || (code == Code{1, 4, 5} && absent == 2);
+      const bool two_may_be_old = is_down_to_three && std::ranges::count_if(members, restarted) >= 2;
       // And a coded feed, if but for two old disks too few can read their marks to show that it waited for all.
       const int without_marks = std::ranges::count_if(members, [&](const Member& then) {
         return restarted(then) && has_lost_marks(cluster_.machine(plan().machines[then.machine].name), plan().run, log);
       });
       const bool lacks_marks =
           without_marks > 0 && code.n - absent - without_marks - (code.w - code.k) <= code.n - code.w;
-      if (absent == 0 || !(four_may_be_old || (lacks_marks && !code.is_mirror()))) continue;
+      if (absent == 0 || !(two_may_be_old || (lacks_marks && !code.is_mirror()))) continue;
       const std::string name = plan().machines[std::ranges::find_if(members, gone)->machine].name;
       ++tally_["members forgotten by the operator"];
       cluster_.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::forgotten}, 10s);

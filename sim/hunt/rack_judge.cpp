@@ -3,6 +3,16 @@
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
+namespace {
+
+bool opens_a_log(const Plan& before, const Plan& after) {
+  for (LogId log = 0; log < before.logs.size(); ++log) {
+    if (before.logs[log].tail.state != TailState::open && after.logs[log].tail.state == TailState::open) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 Machines RackJudge::bit_of(MachineId id) const { return sim::bit_of(plan().machines[id].name); }
 
@@ -15,14 +25,19 @@ std::size_t RackJudge::racks_in_service() const {
 }
 
 void RackJudge::judge_plan(const Plan& before) {
+  const Incarnation coordinator = cluster_.map().coordinator.incarnation;
+  const Incarnation author = std::exchange(coordinator_, coordinator);  // It may hand over in the same write.
   if (before.logs.empty()) return;
   // A step decides by the map before it, and the same write may then put a third rack back in service. What it chose is
   // left to judge_open_logs().
   const bool chose_among_too_few = std::exchange(has_too_few_, racks_in_service() < 3);
   if (has_too_few_) return void(has_had_too_few_ = true);
-  if (chose_among_too_few) return void(has_third_rack_under_ = cluster_.map().coordinator.incarnation);
-  // A new coordinator first calls the roll.
-  if (std::exchange(has_third_rack_under_, 0) == cluster_.map().coordinator.incarnation) judge_open_logs(before);
+  if (chose_among_too_few) return void(has_third_rack_under_ = author);
+  // A new coordinator first calls the roll, and opens no log until it has.
+  if (has_third_rack_under_ == coordinator || (has_third_rack_under_ != 0 && opens_a_log(before, plan()))) {
+    has_third_rack_under_ = 0;
+    judge_open_logs(before);
+  }
   Machines unfit = 0;
   for (MachineId id = 0; id < plan().machines.size(); ++id) {
     const Drive& drive = cluster_.machine(plan().machines[id].name).computer().drive();
@@ -48,8 +63,8 @@ void RackJudge::judge_ensemble(const LogLayout& layout, const Ensemble& ensemble
   Machines members = 0;
   for (const MachineId id : ensemble.machines()) members |= bit_of(id);
   for (const Machines rack : scenario_.racks) {
-    check(std::popcount(rack & members) <= ensemble.code.w - ensemble.code.k, "racks", "one rack has {} members of {}",
-          std::popcount(rack & members), layout.title());
+    check(std::popcount(rack & members) <= std::min(ensemble.code.w - ensemble.code.k, 2), "racks",
+          "one rack has {} members of {}", std::popcount(rack & members), layout.title());
   }
   ++tally_["epochs spread over racks"];
 }

@@ -28,6 +28,7 @@ class RackJudge {
   const Scenario& scenario_;
   Referee& referee_;
   Tally& tally_;
+  Incarnation coordinator_ = 0;           // Of the last plan.
   Incarnation has_third_rack_under_ = 0;  // The coordinator that brought it, until all logs have been judged.
   bool has_too_few_ = false;
   bool has_had_too_few_ = false;  // Racks in service, so that what was saved then was promised nothing.

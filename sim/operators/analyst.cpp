@@ -173,7 +173,7 @@ void Analyst::judge_verdict(const Plan& plan, const Job& job) {
   for (NodeId node = 0; node < rerun.ends.size(); ++node)
     claim.ran.push_back({shape.round_at(node, rerun.cut()), rerun.ends[node]});
   if (!plan.findings.first) {
-    const Verdict verdict = Verdict::judge(*job.graph, claim, compared);
+    const auto verdict = tidelock::Verdict::judge(*job.graph, claim, compared);
     // With etcd goes the account of what had been compared, and without outputs there are only fingerprints.
     const bool is_excused = has_met_a_loss_of_etcd(job) || job.graph->outputs.empty();
     check(verdict.is_identical() || is_excused, "audit", "{} {}", plan.name, verdict.headline());

@@ -191,6 +191,8 @@ void Agent::adjust_throttle() {
   Throttle& throttle = *context_.throttle;
   throttle.spend(context_.disk.pace_removals(throttle.bytes_per_s()));
   throttle.adjust(worst);
+  throttle.sending.adjust(throttle.bytes_per_s() ? meter_.sending() : Leftover::Gauge{});
+  throttle.receiving.adjust(throttle.bytes_per_s() ? meter_.receiving() : Leftover::Gauge{});
   if (config_.tries_speed) trials_.look();
 }
 

@@ -20,6 +20,7 @@ constexpr std::size_t kDiskQueueReadings = 5;  // A sync may well take a period,
 constexpr Duration kCoresPeriod = 500ms;
 constexpr Duration kStealMemory = 2s;
 constexpr double kFullCores = 0.9;
+constexpr double kLeastBusyCores = 0.25;  // With less, what is stolen is mostly the time to wake up.
 
 }  // namespace
 
@@ -72,6 +73,11 @@ bool is_own_backlog(std::span<const Traffic> connections, Passage Traffic::*dire
          count_distinct(held_peers) >= std::clamp<std::size_t>(count_distinct(peers) / 3, 2, kMostPeersNeeded);
 }
 
+// A host steals only from cores that have work, so it would take the same share of those that are idle.
+double cores_to_be_had(double cores, double busy, double stolen) {
+  return busy < kLeastBusyCores ? cores - stolen : cores * busy / (busy + stolen);
+}
+
 Meter::Meter(Loop& loop, Host& host, Disk& disk)
     : loop_(loop),
       host_(host),
@@ -81,6 +87,7 @@ Meter::Meter(Loop& loop, Host& host, Disk& disk)
       cores_read_at_(read_at_),
       core_times_(host.core_times()),
       stolen_cores_(kStealMemory),
+      busy_cores_(kStealMemory),
       cores_{.limit = core_times_.quota},
       ticker_(loop, kTrafficPeriod, [this] { read(); }) {}
 
@@ -112,7 +119,6 @@ void Meter::read_disk(Duration elapsed) {
   if (written_.size() > kDiskQueueReadings) written_.pop_front();
 }
 
-// A host steals only from cores that have work, so a machine that is idle may yet be given less than this says.
 void Meter::read_cores() {
   const Duration elapsed = read_at_ - std::exchange(cores_read_at_, read_at_);
   const CoreTimes then = std::exchange(core_times_, host_.core_times());
@@ -120,8 +126,10 @@ void Meter::read_cores() {
   if (now.cores != then.cores || now.quota != then.quota) return void(cores_ = {.limit = now.quota});
   const auto cores_in = [&](double seconds) { return std::clamp(seconds / to_seconds(elapsed), 0.0, now.cores); };
   stolen_cores_.add(cores_in(now.stolen_s - then.stolen_s), elapsed);
-  cores_.limit = std::clamp(now.cores - stolen_cores_.value(), 0.0, now.quota);
-  cores_.used = std::min(cores_in(now.busy_s - then.busy_s), cores_.limit);
+  const double used = cores_in(now.busy_s - then.busy_s);
+  busy_cores_.add(used, elapsed);
+  cores_.limit = std::clamp(cores_to_be_had(now.cores, busy_cores_.value(), stolen_cores_.value()), 0.0, now.quota);
+  cores_.used = std::min(used, cores_.limit);
   cores_.is_floor &= cores_.used <= kFullCores * cores_.limit;
 }
 

@@ -11,6 +11,7 @@
 #include "cluster/measured.hpp"
 #include "core/disk.hpp"
 #include "core/moving_average.hpp"
+#include "core/throttle.hpp"
 #include "node/host.hpp"
 
 namespace tidelock {
@@ -24,6 +25,7 @@ class DeliveryMeter {
   const Delivery& delivery() const { return delivery_; }
   bool is_full() const { return is_full_; }  // The limit is being measured just now.
   Duration little_used_for() const { return little_used_for_; }
+  Leftover::Gauge gauge() const { return {delivery_.used, delivery_.is_floor ? 0 : delivery_.limit, is_full_}; }
 
  private:
   struct Reading {
@@ -46,11 +48,15 @@ class DeliveryMeter {
 // Whether what is held up in that direction waits for this machine, and not for its peers.
 bool is_own_backlog(std::span<const Traffic> connections, Passage Traffic::*direction);
 
+// By a virtual machine that has so many, if it wanted them all.
+double cores_to_be_had(double cores, double busy, double stolen);
+
 class Meter {
  public:
   Meter(Loop& loop, Host& host, Disk& disk);
   Measured measured() const { return {in_.delivery(), out_.delivery(), cores_, disk_bytes_.delivery()}; }
-  bool is_network_full() const { return in_.is_full() || out_.is_full(); }
+  Leftover::Gauge sending() const { return out_.gauge(); }
+  Leftover::Gauge receiving() const { return in_.gauge(); }
 
   // For SpeedTrials.
   void note_trial(bool is_under_way) { has_trial_ = is_under_way; }
@@ -74,6 +80,7 @@ class Meter {
   Time cores_read_at_;
   CoreTimes core_times_;
   MovingAverage stolen_cores_;
+  MovingAverage busy_cores_;
   Delivery cores_;
   Ticker ticker_;
 };

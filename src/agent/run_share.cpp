@@ -1,5 +1,7 @@
 #include "agent/run_share.hpp"
 
+#include "cluster/room_rivals.hpp"
+
 namespace tidelock {
 
 RunShare::RunShare(const Context& context, Plan plan, MachineId self)
@@ -32,6 +34,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   if (has_forgotten) computed_ = std::make_unique<Computed>(*this);
   follow_lenders(map);
   receivers_.note_other_runs(map);
+  note_rivals(map);
   if (!has_forgotten && graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&
@@ -51,6 +54,14 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   receivers_.follow(graph_);
   if (graph_) room_.follow(plan_, *graph_, access_.self, context_.disk.free_bytes());
   run_nodes();
+}
+
+// Beside another run's claim, a new head and a new agent's repairs take no room until they are told how much they may.
+void RunShare::note_rivals(const ClusterMap& map) {
+  const bool has_rival =
+      std::ranges::any_of(map.runs, [&](const auto& run) { return run.first != plan_.run && claims_room(run.second); });
+  logs_.hold_new_heads(has_rival);
+  if (!to_leave_) logs_.repairer().leave_room(has_rival ? kForever : 0, has_rival ? kForever : 0);
 }
 
 void RunShare::follow_lenders(const ClusterMap& map) {
@@ -88,16 +99,17 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   room_.obey(directive.cuts, plan_);
   logs_.note_rewind_points(
       [&](LogId log) { return plan_.computes() ? runner_->rewind_point(graph_->log(log).node) : kForever; });
-  to_leave_ = directive.room_to_leave.value_or(to_leave_);
-  logs_.repairer().leave_room(to_leave_.by_repairs, to_leave_.by_last_copies);
+  if (directive.room_to_leave) {
+    to_leave_ = directive.room_to_leave;
+    logs_.repairer().leave_room(to_leave_->by_repairs, to_leave_->by_last_copies);
+  }
   receivers_.obey(directive);
-  computed_->checkpoints.leave_room(to_leave_.by_checkpoints);
-  computed_->stretches.leave_room(to_leave_.by_records);
+  computed_->checkpoints.leave_room(to_leave_.value_or(RoomToLeave{}).by_checkpoints);
+  computed_->stretches.leave_room(to_leave_.value_or(RoomToLeave{}).by_records);
   computed_->replicator.obey(directive);
   if (directive.keep) counters_.keep(*directive.keep, *graph_);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
   for (const auto& [feed, end] : directive.feed_limits) logs_.limit(feed, end);
-  if (directive.room_to_leave) logs_.limit_new_heads(directive.feed_limits);
   for (const auto [log, epoch, shard] : directive.pressing_repairs) logs_.press_repair(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.unfit_repairs) logs_.repairer().undo(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.read_backs) logs_.read_back(log, {epoch, shard});

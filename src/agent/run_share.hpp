@@ -50,7 +50,7 @@ class RunShare {
   void forget_beyond(const std::vector<Round>& rounds);
   // None is set aside for a run that has to leave room for others.
   RoomRequest room() const {
-    if (to_leave_.by_checkpoints > 0) return {};
+    if (to_leave_ && to_leave_->by_checkpoints > 0) return {};
     if (!computed_) return room_.request(0, 0);
     return room_.request(computed_->checkpoints.most_bytes_of_a_cut(), computed_->checkpoints.bytes_on_disk());
   }
@@ -68,6 +68,7 @@ class RunShare {
 
   bool has_checkpoint_beyond(const std::vector<Round>& rounds) const;
   void run_nodes();
+  void note_rivals(const ClusterMap& map);
   void follow_lenders(const ClusterMap& map);
 
   const Context& context_;
@@ -79,7 +80,7 @@ class RunShare {
   Sources sources_;
   Receivers receivers_;
   CheckpointRoom room_;
-  RoomToLeave to_leave_;
+  std::optional<RoomToLeave> to_leave_;  // Nothing until a coordinator has said.
   std::unique_ptr<Computed> computed_;
   std::optional<RoundSet> stretches_wanted_;
   CounterFile counters_;

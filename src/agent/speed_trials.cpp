@@ -15,6 +15,14 @@ constexpr double kLowShare = 0.7;  // Of its best.
 constexpr Duration kPauseAfterAFall = 20s;
 constexpr Duration kLongestPause = 1h;
 
+// A trial would hold its frames up, and they measure the machine anyway.
+bool leads_a_feed(const ClusterMap& map, MachineId id) {
+  const auto leads = [&](const LogLayout& log) {
+    return log.is_feed && log.tail.state == TailState::open && log.tail.head() == id;
+  };
+  return std::ranges::any_of(map.runs, [&](const auto& run) { return std::ranges::any_of(run.second.logs, leads); });
+}
+
 }  // namespace
 
 void SpeedTrials::look() {
@@ -26,7 +34,7 @@ void SpeedTrials::look() {
   const bool is_low = out.limit < kLowShare * best_bytes_per_s_;
   if (is_low && !was_low_) pause_ = kPauseAfterAFall;
   was_low_ = is_low;
-  if (machines_to_try(map_).empty()) return;
+  if (machines_to_try(map_).empty() || leads_a_feed(map_, map_.find_machine(name_))) return;
   const auto stretch =
       static_cast<double>(100 + map_.find_machine(name_) * 37U % 100) / 100;  // So that each goes alone.
   const Duration pause = from_seconds(to_seconds(pause_) * stretch);
@@ -49,8 +57,9 @@ bool SpeedTrials::begin() {
   if (self == ids.end()) return false;
   for (std::size_t step = 1; step <= kPeers; ++step) {
     const std::size_t place = static_cast<std::size_t>(self - ids.begin()) + step * ids.size() / (kPeers + 1);
-    const Machine& peer = map_.machines[ids[place % ids.size()]];
-    if (peer.host != map_.machines[*self].host)
+    const MachineId id = ids[place % ids.size()];
+    const Machine& peer = map_.machines[id];
+    if (peer.host != map_.machines[*self].host && !map_.stragglers.contains(id))
       peers_.emplace_back(peer.incarnation, network_.dial(peer.address, Lane::echo));
   }
   filler_ = Buffer(std::string(kFillerBytes, '\0'));

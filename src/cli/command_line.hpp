@@ -1,8 +1,8 @@
 // CLI11, with whole numbers in base 10. By itself it takes 010000 for octal, and -1 or too many digits for the largest
-// number. Include this instead.
+// number. Include this instead. Only the file that makes the App adds <CLI/CLI.hpp>, which takes seconds to compile.
 #pragma once
 
-#include <CLI/CLI.hpp>
+#include <CLI/App.hpp>
 #include <charconv>
 
 namespace tidelock::cli {

@@ -28,6 +28,8 @@ constexpr Example kExamples[] = {
     {"delete", "tidelock delete --etcd http://etcd0:2379 --key key --run dusk"},
     {"demo", "tidelock demo --dir demo"},
     {"digitise", "tidelock sky graph.toml ant0 | tidelock digitise graph.toml --to 127.0.0.1:7148"},
+    {"dump", "tidelock dump burst --dir night --from 2027-03-01T14:00:02.5 --to 2027-03-01T14:00:04"},
+    {"trigger", "tidelock trigger --etcd http://etcd0:2379 --key key pulse_finder --to /shared/bursts"},
     {"drain", "tidelock drain --etcd http://etcd0:2379 --key key m17"},
     {"export", "tidelock export --dir night archive"},
     {"export", "tidelock export --dir night pulse --from 40000 --to 80000 --sign observatory.key"},

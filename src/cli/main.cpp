@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <CLI/CLI.hpp>
+
 #include "cli/command.hpp"
 #include "cli/help.hpp"
 #include "core/error.hpp"
@@ -46,9 +48,12 @@ int dispatch(int argc, char** argv) {
   std::map<const CLI::App*, Action> actions;
   std::ranges::sort(Command::all(), {},
                     [](const Command* c) { return std::pair(c->group, std::string_view(c->name)); });
+  // To declare every command's options takes a fifth of a short command's time.
+  const auto is_named = [&](const Command* command) { return argc > 1 && std::string_view(argv[1]) == command->name; };
+  const bool is_any_named = std::ranges::any_of(Command::all(), is_named);
   for (const Command* command : Command::all()) {
     CLI::App* options = app.add_subcommand(command->name, command->summary)->group(heading(command->group));
-    actions[options] = command->define(*options);
+    if (!is_any_named || is_named(command)) actions[options] = command->define(*options);
   }
   add_examples(app);
   try {

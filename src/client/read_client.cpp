@@ -63,6 +63,8 @@ void ReadClient::hand_over() {
   }
   if (enters_tail) given_in_ = log.tail.epoch;
   has_given_ = true;
+  // While the output gets nearer to a ceiling, its end will be known in time.
+  if (log.catching_up() && log.least_sure_end() < kForever) failed_probes_ = 0;
   const Frames frames = *std::exchange(held_, std::nullopt);
   rounds_.first = frames.end();
   if (done_) std::exchange(done_, nullptr)(frames);

@@ -66,6 +66,7 @@ void Resumption::ask(MachineId id) {
 }
 
 std::map<std::string, std::string> Resumption::awaited() const {
+  if (is_done_ && at_write_) return at_write_->awaited;
   std::map<std::string, std::string> reasons;
   for (MachineId id = 0; id < map_.machines.size(); ++id) {
     if (!map_.machines[id].up || ready_.contains(id) || map_.standing(id) == Standing::forgotten) continue;
@@ -89,7 +90,8 @@ void Resumption::write() {
   }
   next.wire_version = wire_version_;
   next.history.begin_term(loop_.random());
-  is_calling_etcd_ = has_tried_to_write_ = true;
+  at_write_ = Roll{ready(), awaited()};
+  is_calling_etcd_ = true;
   etcd_.commit(map_, std::move(next), life_.guard([this](const std::optional<StoredMap>& written, const auto&) {
     is_calling_etcd_ = false;
     is_done_ = written.has_value();

@@ -17,14 +17,20 @@ class Resumption {
 
   bool has_read_record() const { return has_read_; }
   bool is_done() const { return is_done_; }  // etcd has a record under which agents of this wire may serve.
-  bool has_written() const { return has_tried_to_write_; }
-  std::size_t ready() const { return ready_.size(); }
+  bool has_written() const { return at_write_.has_value(); }
+  // Once it is done, these two are as of its write, since agents hang up when they see that.
+  std::size_t ready() const { return is_done_ && at_write_ ? at_write_->ready : ready_.size(); }
   // By name, of the machines that the record shows as up and that are not ready: why not.
   std::map<std::string, std::string> awaited() const;
   // One whose agent has another wire, and may be serving. Nothing is written while there is any.
   std::string rival() const { return rivals_.empty() ? "" : map_.machines[*rivals_.begin()].name; }
 
  private:
+  struct Roll {
+    std::size_t ready = 0;
+    std::map<std::string, std::string> awaited;
+  };
+
   void load();
   void tick();
   void ask(MachineId id);
@@ -40,7 +46,7 @@ class Resumption {
   bool has_read_ = false;
   bool is_done_ = false;
   bool is_calling_etcd_ = false;
-  bool has_tried_to_write_ = false;
+  std::optional<Roll> at_write_;
   std::uint32_t ticks_ = 0;  // Under this record.
   std::map<MachineId, ConnectionPtr> calls_;
   std::set<MachineId> ready_;  // While their connections last.

@@ -18,11 +18,17 @@ inline Duration time_in_links(const ClockSettings& clock) {
   return std::max(latency / 2, latency - kLongestInLogs);
 }
 
+inline constexpr int kMostPeriodFactor = 4;
+
+// A period that takes one part in so many of the time in the links, from `shortest` up to four times that.
+inline Duration period_within(const ClockSettings& clock, int parts, Duration shortest) {
+  return std::clamp(time_in_links(clock) / parts, shortest, kMostPeriodFactor * shortest);
+}
+
 // How many times their shortest the run's batches, ticks and messages are.
 inline int period_factor(const ClockSettings& clock) {
-  constexpr int kMost = 4;
-  if (clock.rate == 0) return 1;
-  return static_cast<int>(std::clamp<std::int64_t>(kMost * time_in_links(clock) / kLongestInLogs, 1, kMost));
+  return static_cast<int>(
+      std::clamp<std::int64_t>(kMostPeriodFactor * time_in_links(clock) / kLongestInLogs, 1, kMostPeriodFactor));
 }
 
 }  // namespace tidelock

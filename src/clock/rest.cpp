@@ -39,7 +39,7 @@ Round Rest::due_by(const std::vector<Round>& rounds) const {
 std::uint32_t choose_latency_ms(const Graph& graph, double rate, std::optional<double> asked_s) {
   if (asked_s && !(*asked_s >= 0.001)) throw BadInput("the latency must be at least 0.001 seconds");
   if (asked_s && rate == 0) throw BadInput("a latency needs a schedule; give a rate");
-  if (rate == 0) return 0;
+  if (rate == 0) return graph.rate == 0 ? 0 : choose_latency_ms(graph, graph.rate, std::nullopt);
   const double links_s = static_cast<double>(cut_shape(graph).depth()) / rate;
   const double deep_ms = std::floor(1000 * (links_s + std::min(links_s, to_seconds(kLongestInLogs)))) + 1;
   return static_cast<std::uint32_t>(

@@ -29,7 +29,7 @@ class Rest {
 };
 
 // For ClockSettings: what is asked for, but no more than the graph has when each link holds its delay. That is also the
-// default. Throws BadInput.
+// default. A run with no schedule is given that of the graph's own rate, for its batches. Throws BadInput.
 std::uint32_t choose_latency_ms(const Graph& graph, double rate, std::optional<double> asked_s);
 
 }  // namespace tidelock

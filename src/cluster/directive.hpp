@@ -93,10 +93,13 @@ struct RunDirective {
   std::map<LogId, Round> committed;          // Of its nodes' feeds that have no head to say so.
   std::optional<RoomToLeave> room_to_leave;  // Without it, the last one stands.
   std::vector<CopyName> unfit_repairs;       // What has been fetched of these may be given up.
-  Round array_round = 0;                     // See coordinator/feeds/silences.hpp.
+  Round array_round = 0;                     // See coordinator/feeds/silences.hpp,
+  std::uint32_t array_quiet_ms = 0;          // also for these two.
+  std::vector<LogId> awaited_feeds;
   bool stands = false;  // Work that should move does not, on this machine; see coordinator/runs/standstills.hpp.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, array_round, stands)
+            pressing_repairs, feed_limits, keep, committed, room_to_leave, unfit_repairs, array_round, array_quiet_ms,
+            awaited_feeds, stands)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -14,7 +14,7 @@ struct IndexEntry {
   RunState state = RunState::idle;
   Sequence submitted_at = 0;
   BlobName graph;
-  bool is_original = true;
+  bool is_original = true;  // And no trigger.
   bool leaves_a_fork = false;
   Erased erased;
 
@@ -36,7 +36,7 @@ struct IndexEntry {
 
   static IndexEntry of(const Plan& plan) {
     IndexEntry entry{plan.run,           plan.name,  plan.state,
-                     plan.submitted_at,  plan.graph, plan.options.is_original(),
+                     plan.submitted_at,  plan.graph, plan.options.may_be_latest(),
                      plan.leaves_a_fork, plan.erased};
     if (plan.state == RunState::deleted) entry.rivals = plan.as_host.rivals;
     return entry;

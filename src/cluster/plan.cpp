@@ -71,6 +71,11 @@ Plan Plan::tombstone(std::uint64_t order) const {
       kept[epoch] = end;
       if (kept.size() > std::max<std::size_t>(2, kMostEnds / logs.size())) kept.erase(kept.begin());
     }
+    // So that a guest can tell whether a version that returns has the input that it read. No disk can belie this end.
+    if (logs[log].is_feed && !logs[log].sealed.empty()) {
+      const Segment& last = logs[log].sealed.back();
+      rest.erased.ends[log].try_emplace(last.epoch, EpochEnd{.round = last.rounds.end, .heard_end = kForever});
+    }
   }
   return rest;
 }

@@ -48,13 +48,15 @@ struct RunOptions {
   bool fixed_heads = false;  // Senders do not draw them.
   std::optional<Guest> guest;
   std::optional<std::uint32_t> bridge_s;  // For how long its receivers have room to wait, unless the cluster chooses.
-  Round from = 0;  // Of a recording that follows another: its first round. No submission changes it later.
+  Round from = 0;     // Of a recording that follows another: its first round. No submission changes it later.
+  RunId watches = 0;  // Of a trigger: the run whose events its source follows.
   TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads, guest, bridge_s,
-            from)
+            from, watches)
   bool operator==(const RunOptions&) const = default;
 
-  // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
+  // It was given to `submit` or `run`, and is no audit, replay or import.
   bool is_original() const { return !replay && !rerun; }
+  bool may_be_latest() const { return is_original() && watches == 0; }
   // See graph/late_start.hpp.
   Round begins() const { return rerun ? rerun->begins : late_start().begins; }
   // Of a guest, the import of one, or a recording that follows another.
@@ -161,7 +163,7 @@ struct Plan : Directory {
   std::map<NodeId, Hangs> hangs;         // Of the nodes that have any.
   std::uint64_t first_submitted_at = 0;  // Once it has been submitted again.
   std::uint64_t kept_schedule = 0;       // The last submission, if none has changed the first one's schedule.
-  std::map<LogId, std::string> source_notes;  // What the source at a feed's head last left for its successors.
+  std::map<LogId, std::string> source_notes;  // Unused, but stored plans have it.
   std::vector<std::uint16_t> patience_ms;     // By machine, in this generation; see patience_with().
   std::map<NodeId, Sequence> moved_in;        // Of the plan that last gave it another machine, if any has.
   std::vector<Generation> cells;              // By node; see cell_with().

@@ -63,7 +63,7 @@ struct RunReport {
   std::vector<Generation> sound_cells;  // In which those began that can go on.
   bool lacks_processes = false;
   std::vector<ReceiverReport> receivers;
-  std::vector<LogId> silent_feeds;  // Its collectors are flagging these, for their antennas' silence.
+  std::vector<LogId> silent_feeds;  // It leads these, and has found their antennas silent.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
             audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends,

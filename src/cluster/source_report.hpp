@@ -15,8 +15,7 @@ struct SourceReport {
   bool is_catching_up = false;  // It is printing rounds that the log has, and may have later ones.
   std::string failure;          // How the last one ended, until its successor is seen to work.
   std::string complaint;        // What it last said, if that may be why it supplies nothing.
-  std::string note;             // For its successors.
-  TL_FIELDS(feed, pid, is_catching_up, failure, complaint, note)
+  TL_FIELDS(feed, pid, is_catching_up, failure, complaint)
 };
 
 }  // namespace tidelock

@@ -114,6 +114,7 @@ Json host_of(const Status& status) {
 }
 
 Json to_json(const Status& status, const NodeStatus& node) {
+  constexpr std::array kHolds{"nothing", "clock", "input", "port", "barrier", "end", "output", "ceiling"};
   const NodeReport& report = node.report;
   return {{"name", node.name},
           {"machine", status.machines.at(node.machine).machine.name},
@@ -125,6 +126,7 @@ Json to_json(const Status& status, const NodeStatus& node) {
           {"stalled_ticks", report.stalled_ticks},
           {"rate", report.rate},
           {"capacity", report.capacity},
+          {"waits_for", kHolds[std::min(static_cast<std::size_t>(report.hold), kHolds.size() - 1)]},
           {"steering", steers(report.steering)},
           {"clock", explain(report.steering)}};
 }
@@ -217,12 +219,20 @@ std::string roughly(double seconds) {
   return seconds < 7200 ? fmt::format("{:.0f} minutes", seconds / 60) : fmt::format("{:.0f} hours", seconds / 3600);
 }
 
-// A run that is submitted again has only the options that were given then.
-std::string describe_retention(const Status& status) {
-  if (!status.options.is_original() || !is_under_way(status.state)) return {};
-  if (status.options.retain != kForever) return fmt::format("retains the latest {} rounds\n", status.options.retain);
-  const bool has_trimmed = !status.options.guest && std::ranges::any_of(status.logs, &LogStatus::trimmed);
-  return has_trimmed ? "has no --retain any more, and keeps every round from now on\n" : "";
+// Those that it goes on with if it is submitted again.
+std::string describe_options(const Status& status) {
+  const RunOptions& run = status.options;
+  if (!run.is_original() || status.run == 0) return {};
+  std::string text = "options: --retain " + (run.retain == kForever ? "all" : std::to_string(run.retain));
+  text += " --rate " + (run.clock.rate > 0 ? fmt::format("{}", run.clock.rate) : "max");
+  if (run.clock.rate > 0 && run.clock.latency_ms > 0)
+    text += fmt::format(" --latency {}", run.clock.latency_ms / 1000.0);
+  for (const auto& [word, pacing] : kPacings) {
+    if (pacing == run.clock.pacing && pacing != Pacing::elastic) text += " --pacing " + word;
+  }
+  if (run.bridge_s) text += fmt::format(" --bridge {}s", *run.bridge_s);
+  if (run.stride != 0) text += fmt::format(" --checkpoint-every {}", run.stride);
+  return text + (run.fixed_heads ? " --fixed-heads\n" : "\n");
 }
 
 }  // namespace
@@ -363,7 +373,7 @@ std::string to_json(const Status& status) {
             {"round", status.progress()},
             {"lag_s", status.lag_s()},
             {"feed_lag_s", status.feed_lag_s},
-            {"latency_s", status.options.clock.latency_ms / 1000.0},
+            {"latency_s", status.options.clock.rate > 0 ? status.options.clock.latency_ms / 1000.0 : 0},
             {"held_back_by", to_json(status.held_back_by)},
             {"overloaded", status.overloaded},
             {"missing_capacity", status.missing_capacity},
@@ -467,7 +477,7 @@ std::string to_text(const Status& status) {
                     log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
   }
   text += describe_flags(status);
-  text += describe_retention(status);
+  text += describe_options(status);
   for (const std::string& line : describe_leftovers(status)) text += line + '\n';
   for (const MachineStatus& each : status.machines) {
     if (each.standing != Standing::drained) continue;

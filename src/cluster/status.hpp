@@ -69,13 +69,12 @@ struct LogStatus {
   Round flagged = 0;               // At least so many of a feed's rounds have flags for samples that nobody could send.
   int source_pid = 0;              // On the head's machine, or else of a receiver that is not the standby.
   MachineId standby = kNoMachine;  // A second machine that hears, and has all that the log lacks.
-  bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
-  bool awaits_graph = false;       // Likewise: its disks take no more until the graph has read it.
+  bool awaits_graph = false;       // Its disks take no more until the graph has read it.
   bool is_silent = false;          // It gets no samples, while other feeds do.
   std::vector<ReceiverStatus> receivers;
   double unlogged_s = 0;  // For how long some of their samples have waited.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph, is_silent, receivers, unlogged_s)
+            pinned, flagged, source_pid, standby, awaits_graph, is_silent, receivers, unlogged_s)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };

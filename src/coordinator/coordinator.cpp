@@ -17,6 +17,13 @@ constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kLenderLinger = 5s;   // How long a run stays open after a re-run of it.
 constexpr std::size_t kFewLinks = 8192;  // To encode a status of more would hold up this machine's logs.
+
+// A pin can only add to what is kept: one that exists is never changed by another of its name.
+std::string why_key_is_refused(const Request& request, const Connection& caller) {
+  if (request.only_reads() || caller.may_write()) return "";
+  if (!caller.is_astronomers) return kReadOnlyKey;
+  return request.verb == Verb::pin && !request.leased ? "" : "this key may only read, pin and dump";
+}
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
@@ -62,8 +69,8 @@ void Coordinator::receive(Session& session, const Message& message) {
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
   if (request.to != self_) return sessions_.close(session);
-  if (!request.only_reads() && !session.connection->may_write())
-    return send(*session.connection, Answer{.refusal = kReadOnlyKey, .needs_full_key = true});
+  if (const std::string refusal = why_key_is_refused(request, *session.connection); !refusal.empty())
+    return send(*session.connection, Answer{.refusal = refusal, .needs_full_key = true});
   if (request.verb == Verb::ticket) {
     const Ticket ticket = state_.orders.draw(map(), loop_.unix_time());
     return send(*session.connection, Answer{.ticket = ticket});
@@ -212,9 +219,13 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
   }
   ClaimsAround claims{.file_bytes = state_.file_bytes};
   std::set<std::tuple<std::uint64_t, Sequence, RunId>> oldest_first;
-  for (const auto& [id, run] : state_.runs) {
-    add_claims(claims.all, run.claims());
+  std::pair<double, RunId> heaviest;
+  for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
+    if (!run.claim_room(plan, RunReports(state_.detector, next, id))) claims.unknown.insert(id);
+    add_claims(claims.all, run.claims());
+    if (plan.state == RunState::running && run.steering() != nullptr)
+      heaviest = std::max(heaviest, {run.steering()->demand().bytes_per_s(), id});
     oldest_first.emplace(plan.under_way_since, plan.submitted_in.sequence, id);
   }
   for (const auto& [began, scheduled, id] : oldest_first) {
@@ -222,6 +233,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     const Plan& plan = map().runs.at(id);
     Ties ties = state_.ties_of(plan, next);
     ties.closes_logs = state_.pause.closes_logs();
+    ties.is_heaviest = id == heaviest.second;
     ties.may_trim = !holds_trims_;
     ties.is_out_of_room = run.limits().are_near;
     if (plan.state == RunState::starting && run.steering() != nullptr)
@@ -348,7 +360,10 @@ void Coordinator::serve_clients(Proposal& next) {
   std::map<Question, std::vector<Session*>> served;
   for (auto& [id, session] : sessions_) {
     if (!session.request) continue;
-    const auto [kind, reason] = session.request->apply(map(), next);
+    const Plan* plan = session.connection->is_astronomers ? next.find(session.request->run()) : nullptr;
+    const std::string no_room = plan != nullptr ? why_no_room_for_astronomers(session.request->request(), *plan) : "";
+    const auto [kind, reason] =
+        no_room.empty() ? session.request->apply(map(), next) : RequestHandler::Outcome{Kind::refused, no_room};
     const Verb verb = session.request->request().verb;
     if (kind == Kind::pending) continue;
     if (kind == Kind::refused && may_yet_be_written(next)) {

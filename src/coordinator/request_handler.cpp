@@ -215,6 +215,9 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     const bool has_samples_to_log =
         is_logging(plan.state) && !plan.listed.empty() && open != nullptr && open->steering() != nullptr;
     (has_samples_to_log ? begin_to_stop : stop)(next.runs.at(plan.run), next, loop_.unix_time());
+    // A recording that has ended, and has a successor, is told from which round on no more samples are wanted.
+    if (!plan.under_way())
+      next.runs.at(plan.run).options.rounds = std::min(plan.options.rounds, request_.options.rounds);
     stop_order_ = std::min(stop_order_, next.last_order);
     return {};
   }

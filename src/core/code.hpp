@@ -46,11 +46,11 @@ struct Code {
   }
 
   // Outlasts as many losses, and likewise leaves out the slowest. A plugin's output has a feed's code in this form.
-  Code in_whole_copies() const {
-    return is_mirror() ? *this : Code{1, static_cast<std::uint8_t>(losses() + 1), static_cast<std::uint8_t>(n - k + 1)};
-  }
+  Code in_whole_copies() const;
 
-  std::size_t losses() const { return w - k; }  // That an acknowledged round survives.
+  // That an acknowledged round is promised to survive: two at most. A seal allows for so many old disks and no more, so
+  // a copy beyond those lets it do without a member that is away.
+  std::size_t losses() const { return std::min(w - k, 2); }
   bool is_mirror() const { return k == 1; }
   Shard shard_of(std::size_t member) const { return is_mirror() ? kWhole : static_cast<Shard>(member + 1); }
   // So many members that lack a round show that it was never acknowledged.

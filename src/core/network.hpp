@@ -41,8 +41,9 @@ class Connection {
   // Never blocks or fails: it queues, also before the connection is made. The parts of `body` arrive as one.
   virtual void send(std::uint8_t type, Buffer head, Buffers body) = 0;
   virtual std::size_t queued_bytes() const = 0;
-  // False for a peer that proved only the read-only key.
+  // False for a peer that proved only the read-only key, or the astronomers'.
   virtual bool may_write() const = 0;
+  bool is_astronomers = false;  // The peer may not write, but may pin.
 
   // If it throws Malformed, the connection closes.
   std::function<void(Message)> on_message;

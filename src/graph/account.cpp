@@ -69,17 +69,19 @@ Account::Account(const Graph& graph, std::span<const Candidate> machines)
     apart_[graph.log(log).node] += heading(graph.log(log).frame_bytes, code_of(log), graph.is_feed(log));
 
   const auto sharers = [&](const Candidate& machine) { return std::max<std::size_t>(1, on_host[machine.host]); };
-  const auto cores = [&](const Candidate& machine) {
-    return std::max(1.0, machine.cores / static_cast<double>(sharers(machine))) * std::max(machine.share, kLeastShare);
+  const auto own_cores = [&](const Candidate& machine) {
+    return std::max(1.0, machine.cores / static_cast<double>(sharers(machine)));
   };
+  const auto share = [](const Candidate& machine) { return std::max(machine.share, kLeastShare); };
+  const auto cores = [&](const Candidate& machine) { return own_cores(machine) * share(machine); };
   double all_cores = 0;
   for (const MachineId machine : usable_) all_cores += cores(machines[machine]);
   const double bytes_per_core = std::accumulate(apart_.begin(), apart_.end(), Load{}).memory_bytes / all_cores;
   const double usual_speed = median(std::move(speeds));
   on_one_host_ = sharers(machines[usable_[0]]) == usable_.size();
   for (const Candidate& machine : machines) {
-    capacity_.emplace_back(cores(machine), believed(wire_of(machine), usual_speed), machine.bandwidth.disk_mb_s,
-                           on_one_host_, bytes_per_core * cores(machine));
+    capacity_.emplace_back(own_cores(machine), share(machine), believed(wire_of(machine), usual_speed),
+                           machine.bandwidth.disk_mb_s, on_one_host_, bytes_per_core * cores(machine));
   }
   find_slow_spares(machines, usual_speed);
   find_intake_limits();

@@ -27,19 +27,19 @@ const Capacity::Prices Capacity::kOnOneHost{.ns_per_wire_byte = 0.4, .ns_per_dis
 const Capacity::Prices Capacity::kOnANetwork{.ns_per_wire_byte = 5, .ns_per_disk_byte = 1, .round_trip_ns = 200e3};
 
 // Unless they say otherwise, larger machines have faster networks, but not in proportion.
-Capacity::Capacity(double cores, Wire wire, double disk_mb_s, bool on_one_host, double fair_memory_bytes)
-    : cores_(cores),
-      wire_speed_(std::sqrt(cores)),
+Capacity::Capacity(double cores, double share, Wire wire, double disk_mb_s, bool on_one_host, double fair_memory_bytes)
+    : cores_(share * cores),
+      wire_speed_(std::sqrt(cores_)),
       prices_(on_one_host ? kOnOneHost : kOnANetwork),
       ns_per_byte_in_(prices_.ns_per_wire_byte / (kMostOneWay * wire_speed_)),
       ns_per_byte_out_(ns_per_byte_in_),
-      ample_memory_bytes_(std::max(kSafeBytesPerCore * cores, kMemorySlack * fair_memory_bytes)) {
+      ample_memory_bytes_(std::max(kSafeBytesPerCore * cores_, kMemorySlack * fair_memory_bytes)) {
   if (disk_mb_s > 0) prices_.ns_per_disk_byte = 1000 / disk_mb_s;
   if (wire.mean() == 0) return;
   ns_per_byte_in_ = 1e9 / wire.in;
   ns_per_byte_out_ = 1e9 / wire.out;
   const double bytes_per_ns = (wire.in + wire.out) / 1e9;
-  // Its cores do keep up with that, so a byte cannot cost more than this.
+  // Its cores did keep up with that, perhaps while it had them all, so a byte cannot cost more than this.
   prices_.ns_per_wire_byte = std::min(prices_.ns_per_wire_byte, cores / bytes_per_ns);
   wire_speed_ = prices_.ns_per_wire_byte * bytes_per_ns;
 }

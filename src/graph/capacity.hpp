@@ -17,7 +17,8 @@ struct Wire {
 
 class Capacity {
  public:
-  Capacity(double cores, Wire wire, double disk_mb_s, bool on_one_host, double fair_memory_bytes);
+  // It gets only that share of its cores.
+  Capacity(double cores, double share, Wire wire, double disk_mb_s, bool on_one_host, double fair_memory_bytes);
 
   // From here on, each further byte that it takes in counts for many.
   void limit_intake(double bytes) { ample_bytes_in_ = bytes; }

@@ -1,5 +1,7 @@
 #include "graph/sampling.hpp"
 
+#include <utility>
+
 #include "core/error.hpp"
 #include "graph/section.hpp"
 
@@ -32,14 +34,33 @@ Sampling sampling_in(const std::string& graph_file) {
   }
 }
 
+// By node: whether its frames reach a built-in stage that takes samples, and so has the parameter `real`.
+std::vector<bool> find_what_feeds_samples(const Graph& graph) {
+  std::vector<bool> reaches;
+  for (const NodeSpec& node : graph.nodes)
+    reaches.push_back(!node.from_plugin && node.stage != "input" && node.params.contains("real"));
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    for (const LinkSpec& link : graph.links) {
+      if (reaches[link.to] && !reaches[link.from]) reaches[link.from] = has_grown = true;
+    }
+  }
+  return reaches;
+}
+
 }  // namespace
 
 Sampling sampling_of(const Graph& graph) {
   const auto* instrument = graph.nodes.empty() ? nullptr : find<std::string>(graph.nodes[0].params, "instrument");
-  if (instrument != nullptr && graph.nodes[0].stage == "input") return sampling_in(*instrument);
-  Sampling sampling;
+  const bool is_recording = instrument != nullptr && graph.nodes[0].stage == "input";
+  Sampling sampling = is_recording ? sampling_in(*instrument) : Sampling();
   for (const NodeSpec& node : graph.nodes) {
-    if (!node.from_plugin && node.stage != "input") take(node.params, sampling);
+    if (!is_recording && !node.from_plugin && node.stage != "input") take(node.params, sampling);
+  }
+  if (sampling.flag_silent == 0s) return sampling;
+  const std::vector<bool> is_sampled = find_what_feeds_samples(graph);
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const NodeId node = graph.log(feed).node;
+    if (!graph.nodes[node].is_attended() && (is_recording || is_sampled[node])) sampling.antennas.insert(feed);
   }
   return sampling;
 }

@@ -2,7 +2,6 @@
 
 // toml++ 3.3 asserts on some malformed files that its next check refuses properly.
 #define TOML_ASSERT(condition) static_cast<void>(0)
-#define TOML_ENABLE_FORMATTERS 0
 #include <toml++/impl/preprocessor.h>
 // Its test for white space marks letters such as U+016E as unreachable. They are simply not white space.
 #pragma push_macro("TOML_UNREACHABLE")
@@ -17,6 +16,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <sstream>
 
 #include "core/error.hpp"
 #include "core/suggest.hpp"
@@ -122,6 +122,30 @@ struct Section::Place {
 };
 
 Section::Section(Place place) : place_(std::make_shared<const Place>(std::move(place))) {}
+
+std::string with_parameters(std::string_view text, const std::map<NodeId, std::map<std::string, Value>>& changes) {
+  toml::table root = toml::parse(text);
+  root.erase("guest");
+  root.erase("inherited");
+  for (const auto& [id, values] : changes) {
+    toml::table& params = *root["node"][id].as_table()->emplace<toml::table>("params").first->second.as_table();
+    for (const auto& change : values) {
+      const auto assign = [&]<class T>(const T& value) {
+        if constexpr (std::ranges::range<T> && !std::is_same_v<T, std::string>) {
+          toml::array list;
+          list.insert(list.cend(), value.begin(), value.end());
+          params.insert_or_assign(change.first, std::move(list));
+        } else {
+          params.insert_or_assign(change.first, value);
+        }
+      };
+      std::visit(assign, change.second);
+    }
+  }
+  std::ostringstream written;
+  written << toml::toml_formatter(root, toml::format_flags::allow_multi_line_strings) << '\n';
+  return written.str();
+}
 
 Section Section::parse(std::string_view text, const std::string& path) {
   refuse_deep_keys(text, path);

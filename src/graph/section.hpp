@@ -41,4 +41,8 @@ class Section {
   std::shared_ptr<const Place> place_;
 };
 
+// A graph file, written anew and without its comments, with those parameters set for those nodes. The tables that
+// `submit` adds for a guest are left out.
+std::string with_parameters(std::string_view text, const std::map<NodeId, std::map<std::string, Value>>& changes);
+
 }  // namespace tidelock

@@ -26,7 +26,8 @@ constexpr std::size_t kWorthAnEntryBytes = 256;     // Each link in a message co
 constexpr Duration kTimerSlack = 2500us;
 constexpr double kShortestWindowS = 0.3;  // Far longer than a sound round trip.
 constexpr Duration kBacklogStep =
-    100ms;                        // Of the schedule. A network that is twice as fast queues it for half as long.
+    100ms;  // Of the schedule. A network that is twice as fast queues it for half as long.
+constexpr Duration kDeepHold = 100ms;
 constexpr int kLeastCatchUp = 3;  // Times the schedule's rate, however far away the peer is.
 
 // News of a slow node ends only by its age. Clocks add a tick at each hop, but here it waits for a message, and would
@@ -113,20 +114,38 @@ void Trunk::keep_alive() {
 }
 
 void Trunk::flush_if_enough() {
-  const auto has_enough = [](const End& end) { return end.count() > end.told && end.count() >= end.enough; };
+  const auto has_enough = [](const End& end) { return end.held() > 0 && end.count() >= end.enough; };
   if (announcement_sent_ != announced_ || std::ranges::any_of(ends_, has_enough)) flush();
 }
 
 void Trunk::beat() {
   if (gathering_ == Gathering::no) return;
-  if (gathering_ == Gathering::since_before_beat && loop_.now() >= holds_until_) {
-    const bool has_any = std::ranges::any_of(ends_, [](const End& end) { return end.count() > end.told; });
+  if (gathering_ == Gathering::since_before_beat && time_is_up()) {
+    const bool has_any = std::ranges::any_of(ends_, [](const End& end) { return end.held() > 0; });
     has_any&& connection_ ? flush() : set_gathering(Gathering::no);
     flush_if_enough();
     if (gathering_ == Gathering::no) return;
   }
   gathering_ = Gathering::since_before_beat;
   on_gathering();
+}
+
+bool Trunk::is_deep_among_many() const { return timing_.is_one_of_many && timing_.longest_hold >= kDeepHold; }
+
+// Its longest silence ends the wait in any case.
+bool Trunk::time_is_up() {
+  const Time now = loop_.now();
+  if (!is_deep_among_many()) return now >= holds_until_;
+  Round held = 0;
+  for (const End& end : ends_) held = std::max(held, end.held());
+  if (std::exchange(last_held_, held) < held) grew_at_ = now;
+  const double expected = to_seconds(holds_until_ - holds_since_) * timing_.rounds_per_s;
+  return now >= holds_until_ && (static_cast<double>(held) >= expected || now >= grew_at_ + timing_.longest_hold / 2);
+}
+
+bool Trunk::has_an_answer() const {
+  const auto is_half_way = [](const End& end) { return end.held() > 0 && 2 * end.count() >= end.told + end.enough; };
+  return is_deep_among_many() && std::ranges::any_of(ends_, is_half_way);
 }
 
 Round Trunk::frames_to_gather(const End& end) const {
@@ -137,7 +156,9 @@ Round Trunk::frames_to_gather(const End& end) const {
 
 void Trunk::set_gathering(Gathering gathering) {
   const double share = std::exchange(gathering_, gathering) == Gathering::no ? timing_.first_share : 1;
-  holds_until_ = loop_.now() + from_seconds(share * to_seconds(timing_.longest_hold));
+  holds_since_ = loop_.now();
+  holds_until_ = holds_since_ + from_seconds(share * to_seconds(timing_.longest_hold));
+  last_held_ = 0;
   for (End& end : ends_) {
     const Round held = end.outbound ? frames_to_gather(end) : end.most_held;
     end.enough =
@@ -259,7 +280,7 @@ void Trunk::receive(const Message& message) {
     }
   }
   if (owes_credit) queue_all_credit();
-  if (may_send || owes_credit) flush();
+  if (may_send || owes_credit || has_an_answer()) flush();
 }
 
 bool Trunk::take_credit(End& end, const Entry& entry) {

@@ -11,6 +11,10 @@
 // cycle of waits keeps most of its rounds in motion, nor for longer than those rounds should take. After a quiet spell,
 // the first frame goes at once.
 //
+// A machine with many deep trunks pays for little but their packets. So there a trunk waits for all those rounds while
+// they still come, or a run that is behind would send ever emptier messages. And it answers a message with its own, if
+// that is half full, which then carries TCP's acknowledgement too. See journal/frames/where-the-time-goes.md.
+//
 // Hundreds of deep links may all have a backlog for one machine, and would queue seconds of it in the network, ahead of
 // that machine's pings and its feed. So among many trunks, only 3/8 of a lead is on its way at a time. A new connection
 // begins with a whole link's backlog, and sends that in far smaller steps: see
@@ -99,6 +103,7 @@ class Trunk {
       if (!outbound) return ring.read();
       return credit ? std::min(ring.written(), sendable_end()) : 0;
     }
+    Round held() const { return std::max(count(), told) - told; }
   };
   enum class Gathering : std::uint8_t {
     no,
@@ -106,6 +111,9 @@ class Trunk {
     since_after_beat,
   };
 
+  bool is_deep_among_many() const;
+  bool time_is_up();
+  bool has_an_answer() const;
   Round frames_to_gather(const End& end) const;
   Round backlog_step() const;
   void set_gathering(Gathering gathering);
@@ -126,7 +134,10 @@ class Trunk {
   RoundTrip round_trip_;
   Timing timing_;
   Time spoke_at_{};
+  Time holds_since_{};
   Time holds_until_{};
+  Round last_held_ = 0;  // At the last beat.
+  Time grew_at_{};
   std::vector<End> ends_;        // By link.
   std::size_t round_bytes_ = 0;  // Outbound.
   bool gathers_ = false;

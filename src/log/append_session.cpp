@@ -55,7 +55,7 @@ void AppendSession::receive(const Message& message) {
   if (!message.body.empty()) waiting_.push_back(message.body);
   received_ += message.body.size() / frame_bytes;
   flagged_.add(append.flagged.within({append.first, received_}));
-  advance();
+  append.has_more ? seams_.add({received_, received_ + 1}) : advance();
 }
 
 void AppendSession::advance() {
@@ -63,11 +63,16 @@ void AppendSession::advance() {
   if (gap_) return head_.was_head_at(gap_->probe) ? refuse(Refusal::gap, gap_->end) : void();
   while (!waiting_.empty() && settle_known_rounds() && head_.has_room()) {
     reader_.reset();
-    const Round end = end_of_unclaimed();
-    if (end == next_) break;
-    head_.append(waiting_.front().slice(0, (end - next_) * layout().frame_bytes));
-    head_.note_flagged(flagged_.within({next_, head_.end()}));
-    consume(head_.end() - next_);
+    const Round first = next_;
+    Buffers batch;
+    for (Round end = 0; !waiting_.empty() && (end = end_of_unclaimed()) > next_;) {
+      batch.push_back(waiting_.front().slice(0, (end - next_) * layout().frame_bytes));
+      head_.note_flagged(flagged_.within({next_, end}));
+      consume(end - next_);
+      if (!seams_.covers({end, end + 1})) break;
+    }
+    if (next_ == first) break;
+    head_.append(batch);
   }
   if (!refused_) acknowledge();
 }
@@ -158,6 +163,7 @@ void AppendSession::compare(const Frames& logged) {
 void AppendSession::consume(Round count) {
   next_ += count;
   flagged_.remove({0, next_});
+  seams_.remove({0, next_});
   for (std::size_t bytes = count * layout().frame_bytes; bytes > 0;) {
     Buffer& oldest = waiting_.front();
     const std::size_t taken = std::min(bytes, oldest.size());

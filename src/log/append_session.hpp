@@ -57,6 +57,7 @@ class AppendSession {
   ConnectionPtr connection_;
   Sender sender_;
   RoundSet flagged_;
+  RoundSet seams_;  // The rounds at which a message goes on with the batch of the one before.
   std::optional<Round> claim_;
   std::deque<Buffer> waiting_;  // Frames from `next_` up to `received_`.
   Round next_;

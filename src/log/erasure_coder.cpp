@@ -89,47 +89,121 @@ ErasureCoder::ErasureCoder(RunId run, LogId log, Epoch epoch, std::uint32_t fram
   parity_tables_ = tables_for(std::span(matrix_).subspan(code.k * code.k), code.k);
 }
 
-Frames ErasureCoder::make(Round first, ByteView frames, Round committed) const {
-  const RecordFormat& whole = format(kWhole);
-  const bool is_packed = !code_.is_mirror() && whole.frame_bytes() >= kLeastPackedFrameBytes;
-  return {first, whole, whole.make(first, frames, committed, is_packed)};
-}
+// Makes the shards of a batch, a block at a time. They leave the cache narrowed.
+class ErasureCoder::Spreader {
+ public:
+  Spreader(const ErasureCoder& coder, const Frames& whole)
+      : coder_(coder), whole_(whole), full_(coder.format(1)), narrow_(full_.narrowed(kLeastSlot)) {
+    const std::size_t size = (whole.end() - whole.first) * full_.record_bytes();
+    for (Shard shard = 1; shard <= coder.code_.n; ++shard) shards_.push_back(allocate(size, rows_));
+  }
 
-std::vector<Frames> ErasureCoder::encode(const Frames& whole) const {
-  if (code_.is_mirror()) return std::vector(code_.n, whole);
-  const std::size_t shard_bytes = format(1).frame_bytes();
-  const std::size_t stride = format(1).record_bytes();
-  const std::size_t size = (whole.end() - whole.first) * stride;
-  std::vector<Frames> shards;
-  Rows rows;
-  for (Shard shard = 1; shard <= code_.n; ++shard) shards.push_back({whole.first, format(shard), allocate(size, rows)});
+  // Each block follows on from the last.
+  void spread(Rounds block) {
+    const Round done = block.first - whole_.first;
+    const std::size_t size = block.count() * full_.record_bytes();
+    Rows rows = rows_;
+    if (narrow_.frame_bytes() == full_.frame_bytes()) {
+      for (unsigned char*& row : rows) row += done * full_.record_bytes();
+      return void(code(block, rows));
+    }
+    thread_local Bytes scratch;
+    scratch.resize(std::max(scratch.size(), rows.size() * size));
+    for (std::size_t row = 0; row < rows.size(); ++row) rows[row] = &scratch[row * size];
+    if (const Slot slot = code(block, rows); slot > narrow_.frame_bytes()) {
+      const RecordFormat before = std::exchange(narrow_, full_.narrowed(slot));
+      for (unsigned char* row : rows_) before.move_records(as_bytes(row), done, narrow_, as_bytes(row));
+    }
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      full_.move_records(as_bytes(rows[row]), block.count(), narrow_,
+                         as_bytes(rows_[row]) + done * narrow_.record_bytes());
+    }
+  }
 
-  for (Round first = whole.first, end = 0; first < whole.end(); first = end) {
-    end = std::min(first + block_rounds(whole.format), whole.end());
-    Rows block = rows;
-    for (unsigned char*& row : block) row += (first - whole.first) * stride;
+  std::vector<Frames> shards() const {
+    std::vector<Frames> shards;
+    for (const Buffer& records : shards_) {
+      const RecordFormat format = coder_.format(shards.size() + 1).narrowed(narrow_.frame_bytes());
+      shards.push_back({whole_.first, format, format.slice(records, 0, whole_.end() - whole_.first)});
+    }
+    return shards;
+  }
+
+ private:
+  static constexpr Slot kLeastSlot = 4;
+
+  // Into full records. Gives a slot that holds them.
+  Slot code(Rounds block, const Rows& rows) const {
+    const std::size_t k = coder_.code_.k;
+    const std::size_t stride = full_.record_bytes();
+    std::size_t most_part_bytes = 0;
     std::vector<bool> is_packed;
-    for (Round round = first; round < end; ++round) {
-      const std::optional<ByteView> packed = pack(whole, round, code_.k, shard_bytes);
+    for (Round round = block.first; round < block.end; ++round) {
+      const std::optional<ByteView> packed = pack(whole_, round, k, full_.frame_bytes());
       is_packed.push_back(packed.has_value());
-      ByteView rest = packed.value_or(whole.at(round));
-      const std::size_t part_bytes = packed ? packed->size() / code_.k : shard_bytes;
-      for (std::size_t row = 0; row < code_.k; ++row) {
-        unsigned char* record = block[row] + (round - first) * stride;
+      ByteView rest = packed.value_or(whole_.at(round));
+      const std::size_t part_bytes = packed ? packed->size() / k : full_.frame_bytes();
+      most_part_bytes = std::max(most_part_bytes, part_bytes);
+      for (std::size_t row = 0; row < k; ++row) {
+        unsigned char* record = rows[row] + (round - block.first) * stride;
         const std::size_t taken = std::min(part_bytes, rest.size());
         std::memcpy(record, rest.data(), taken);
         std::memset(record + taken, kPadding, stride - taken);
         rest = rest.subspan(taken);
       }
     }
-    multiply(parity_tables_, {block.begin(), block.begin() + code_.k}, {block.begin() + code_.k, block.end()},
-             (end - first) * stride);
-    for (Round round = first; round < end; ++round) {
-      const Round mark = whole.commit_mark(round);
-      for (unsigned char* row : block)
-        shards[0].format.mark(as_bytes(row) + (round - first) * stride, round, mark, is_packed[round - first]);
+    const auto parity = rows.begin() + coder_.code_.k;
+    multiply(coder_.parity_tables_, {rows.begin(), parity}, {parity, rows.end()}, block.count() * stride);
+    for (Round round = block.first; round < block.end; ++round) {
+      const Round mark = whole_.commit_mark(round);
+      for (unsigned char* row : rows)
+        full_.mark(as_bytes(row) + (round - block.first) * stride, round, mark, is_packed[round - block.first]);
     }
-    for (std::size_t row = 0; row < code_.n; ++row) shards[row].format.finish(as_bytes(block[row]), {first, end});
+    for (std::size_t row = 0; row < rows.size(); ++row) coder_.format(row + 1).finish(as_bytes(rows[row]), block);
+    return static_cast<Slot>(most_part_bytes / kLeastSlot + 1) * kLeastSlot;  // With a byte of the padding.
+  }
+
+  const ErasureCoder& coder_;
+  const Frames& whole_;
+  const RecordFormat& full_;
+  RecordFormat narrow_;  // Of all that has been spread.
+  Rows rows_;
+  Buffers shards_;
+};
+
+ErasureCoder::Coded ErasureCoder::make(Round first, const Buffers& frames, Round committed) const {
+  const RecordFormat& whole = format(kWhole);
+  const bool is_packed = !code_.is_mirror() && whole.frame_bytes() >= kLeastPackedFrameBytes;
+  Rows records;
+  Coded coded{
+      {first, whole, allocate(Buffer::total_size(frames) / whole.frame_bytes() * whole.record_bytes(), records)}};
+  std::optional<Spreader> spreader;
+  if (!code_.is_mirror()) spreader.emplace(*this, coded.whole);
+  const std::size_t block_bytes = block_rounds(whole) * whole.frame_bytes();
+  Round next = first;
+  for (const Buffer& part : frames) {
+    for (std::size_t at = 0; at < part.size(); at += block_bytes) {
+      const ByteView block = part.view().subspan(at, std::min(block_bytes, part.size() - at));
+      const Rounds rounds{next, next + block.size() / whole.frame_bytes()};
+      whole.fill(as_bytes(records[0]) + (next - first) * whole.record_bytes(), next, block, committed, is_packed);
+      if (spreader) spreader->spread(rounds);
+      next = rounds.end;
+    }
+  }
+  coded.shards = spreader ? spreader->shards() : std::vector(code_.n, coded.whole);
+  return coded;
+}
+
+std::vector<Frames> ErasureCoder::encode(const Frames& whole) const {
+  if (code_.is_mirror()) return std::vector(code_.n, whole);
+  Spreader spreader(*this, whole);
+  const Round step = block_rounds(whole.format);
+  for (Round first = whole.first; first < whole.end(); first += step)
+    spreader.spread({first, std::min(first + step, whole.end())});
+  std::vector<Frames> shards;
+  for (const Frames& narrow : spreader.shards()) {
+    const RecordFormat& full = format(shards.size() + 1);
+    shards.push_back({whole.first, full, narrow.format.convert(narrow.records, full)});
   }
   return shards;
 }

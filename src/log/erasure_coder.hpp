@@ -17,10 +17,14 @@ class ErasureCoder {
   ErasureCoder(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Code code);
 
   const RecordFormat& format(Shard shard) const { return formats_.at(shard); }
-  // The head's records, which ask to be packed if that can pay.
-  Frames make(Round first, ByteView frames, Round committed) const;
+  struct Coded {
+    Frames whole;
+    std::vector<Frames> shards;  // By member of the ensemble, and narrowed to one slot.
+  };
+  // The head's records, which ask to be packed if that can pay. Each part has whole frames.
+  Coded make(Round first, const Buffers& frames, Round committed) const;
 
-  // By member of the ensemble.
+  // By member of the ensemble, at their full size.
   std::vector<Frames> encode(const Frames& whole) const;
   Frames encode(const Frames& whole, Shard shard) const {
     return shard == kWhole ? whole : encode(whole).at(shard - 1);
@@ -30,6 +34,8 @@ class ErasureCoder {
   Frames decode(const std::map<Shard, Frames>& shards, Shard wanted = kWhole) const;
 
  private:
+  class Spreader;
+
   // For each of `wanted`, the k factors that make it out of those shards.
   std::vector<unsigned char> factors(const std::map<Shard, Frames>& shards, std::span<const Shard> wanted) const;
 

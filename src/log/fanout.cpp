@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "clock/periods.hpp"
 #include "log/shifts.hpp"
 
 namespace tidelock {
@@ -69,18 +70,13 @@ std::size_t Fanout::slowest() const {
 
 bool Fanout::backlog_is_full() const { return end_ - synced_end(slowest()) >= most_backlog_; }
 
-void Fanout::append(const Buffer& frames) {
-  const Round first = std::exchange(end_, end_ + frames.size() / frame_bytes());
+void Fanout::append(const Buffers& frames) {
+  const std::size_t bytes = Buffer::total_size(frames);
+  const Round first = std::exchange(end_, end_ + bytes / frame_bytes());
   const auto code = [coder = coder_, first, frames, committed = committed_] {
-    Coded batch{coder->make(first, frames.view(), committed)};
-    batch.shards = coder->encode(batch.whole);
-    for (Frames& shard : std::span(batch.shards).subspan(1)) {
-      const Slot slot = shard.format.least_slot(shard.records);
-      shard = {first, shard.format.narrowed(slot), shard.format.narrow(shard.records, slot)};
-    }
-    return batch;
+    return coder->make(first, frames, committed);
   };
-  access_.loop.do_or_share(frames.size(), code, life_.guard([this](Coded batch) { distribute(std::move(batch)); }));
+  access_.loop.do_or_share(bytes, code, life_.guard([this](Coded batch) { distribute(std::move(batch)); }));
   if (backlog_is_full()) ticker_.set_period(kBusyPeriod);
 }
 
@@ -91,7 +87,7 @@ void Fanout::distribute(Coded batch) {
     const auto& [whole, shards] = next.mapped();
     for (std::size_t member = 0; member < shards.size(); ++member) {
       if (member == laggard_) continue;
-      member == 0 ? replica_.store(whole.first, shards[0].records) : links_[member - 1].send_records(shards[member]);
+      member == 0 ? replica_.store(shards[0]) : links_[member - 1].send_records(shards[member]);
     }
     recent_.add(whole);
     sent_end_ = whole.end();
@@ -139,7 +135,11 @@ void Fanout::seek_witnesses(Round end) {
   // One that has yet to make up for the last time is not waited for again.
   if (synced_ends(false)[links_.size()] < asked_to_witness_) return ask_witnesses();
   if (std::exchange(awaits_slowest_, true)) return;
-  access_.loop.after(kSlowestPatience * shifts_for(access_.directory, tail_.ensemble), life_.guard([this, end] {
+  // Members finish a large batch further apart.
+  const auto batches =
+      static_cast<int>(std::min<Round>(kMostPeriodFactor, (end - witnessed_end()) * frame_bytes() / kLogBatchBytes));
+  const int turns = std::max(batches, shifts_for(access_.directory, tail_.ensemble));
+  access_.loop.after(kSlowestPatience * turns, life_.guard([this, end] {
     awaits_slowest_ = false;
     witnessed_end() < end ? ask_witnesses() : seek_witnesses(std::exchange(to_witness_, 0));
   }));

@@ -28,7 +28,7 @@ class Fanout {
   void add_member_lags(std::vector<MemberLag>& lags) const;
 
   void connect();
-  void append(const Buffer& frames);
+  void append(const Buffers& frames);
   // How far w members have synced. For a tail, only those count whose disks say that it is the tail, or a recovery
   // might not hear of it.
   Round quorum_end(bool is_tail) const;
@@ -50,10 +50,7 @@ class Fanout {
   void inherit(RecentRecords earlier);
 
  private:
-  struct Coded {
-    Frames whole;
-    std::vector<Frames> shards;  // By member, and narrowed for all but the head.
-  };
+  using Coded = ErasureCoder::Coded;
 
   void distribute(Coded batch);
   std::size_t frame_bytes() const { return coder_->format(kWhole).frame_bytes(); }

@@ -1,6 +1,9 @@
 #include "log/file_map.hpp"
 
 namespace tidelock {
+namespace {
+constexpr Round kFewRecords = 512;
+}
 
 FileMap::FileMap(const ReplicaPlace& place, const RecordFormat& format, const LogTuning& tuning, const FileSizes& found)
     : place_(place),
@@ -71,15 +74,17 @@ Round FileMap::end_of_room(Round first) const {
   return std::min(next->first - (is_vouched_for ? 1 : 0), first + records_per_file_ - 1);
 }
 
-// A signal that keeps rising makes only a few short files, since each is an eighth wider.
-Slot FileMap::choose_slot(const Buffer& records, bool has_outgrown) const {
+// A signal that keeps rising makes only a few short files, since the one after a short file is an eighth wider.
+// After a longer one it was only noise that did not fit, by a word.
+Slot FileMap::choose_slot(const Frames& batch, bool has_outgrown) const {
   if (place_.shard == kWhole) return kFullSlot;  // A whole record is never packed, whatever it says of its shards.
-  const Slot need = std::max(needed_, format_.least_slot(records));
+  const Slot need = std::max(needed_, batch.format.least_slot(batch.records));
   const Slot slot = has_outgrown ? need + need / 32 * 4 : need;
   return slot < format_.frame_bytes() ? slot : kFullSlot;
 }
 
-Rounds FileMap::make_room_for(Round round, const RoundSet& sound, const Buffer& records) {
+Rounds FileMap::make_room_for(const RoundSet& sound, const Frames& batch) {
+  const Round round = batch.first;
   const auto next = files_.upper_bound(round);
   Round outgrown = 0;
   if (next != files_.begin()) {
@@ -88,13 +93,13 @@ Rounds FileMap::make_room_for(Round round, const RoundSet& sound, const Buffer& 
     // A file does not grow past a tear, which would put it out of start-up's sight.
     const bool follows = round == before.end && sound.covers(last_write(before));
     if (follows && round < end_of_room(before.first)) {
-      if (before.empty() || format_.count_fitting(format_.slice(records, 0, 1), slot_of(before)) == 1)
+      if (before.empty() || batch.format.count_fitting(batch.format.slice(batch.records, 0, 1), slot_of(before)) == 1)
         return {before.first, end_of_room(before.first)};
       outgrown = before.count();
     }
   }
   files_.emplace(round, round);
-  names_.try_emplace(round, 0, choose_slot(records, outgrown > 0), outgrown > 1 ? outgrown : 0);
+  names_.try_emplace(round, 0, choose_slot(batch, outgrown > 0 && outgrown < kFewRecords), outgrown > 1 ? outgrown : 0);
   needed_ = 0;
   return {round, end_of_room(round)};
 }

@@ -60,8 +60,8 @@ class FileMap {
   // What a crash may have torn, and so all that start-up has to read of the file.
   Rounds doubtful_part(Rounds file) const;
 
-  // The file that `round` is to be written to, with the end that it may grow to. `records` begin with that round.
-  Rounds make_room_for(Round round, const RoundSet& sound, const Buffer& records);
+  // The file that the batch's first round is to be written to, with the end that it may grow to.
+  Rounds make_room_for(const RoundSet& sound, const Frames& batch);
   Slot slot_of(Rounds file) const { return names_.contains(file.first) ? names_.at(file.first).slot : kFullSlot; }
   void note_need(Slot slot) { needed_ = std::max(needed_, slot); }  // Of what is being written.
   // A full file whose end is torn, and that start-up would trust if `round` were written. It must be flagged first.
@@ -78,7 +78,7 @@ class FileMap {
 
   std::uint64_t saved_in(Round first) const;
   Round end_of_room(Round first) const;
-  Slot choose_slot(const Buffer& records, bool has_outgrown) const;
+  Slot choose_slot(const Frames& batch, bool has_outgrown) const;
 
   ReplicaPlace place_;
   RecordFormat format_;

@@ -43,12 +43,13 @@ class Follower {
     well_formed(batch.epoch == epoch() && batch.first <= received_, "records out of order");
     if (std::exchange(probe_, batch.probe) != probe_) answer();
     witness_.raise(replica_.place().log, batch.witness);
-    const RecordFormat& format = replica_.format();
-    const Round count = format.narrowed(batch.slot).count(message.body);
-    well_formed(count <= format.fit(2 * kMaxMessageBytes), "too many records");
+    well_formed(batch.slot % 4 == 0, "a slot of part of a word");
+    const RecordFormat format = replica_.format().narrowed(batch.slot);
+    const Round count = format.count(message.body);
+    well_formed(count <= replica_.format().fit(2 * kMaxMessageBytes), "too many records");
     const Round end = batch.first + count;
     if (end <= received_) return;  // The head repeats itself on a new connection.
-    replica_.store(received_, format.slice(format.widen(message.body, batch.slot), received_ - batch.first));
+    replica_.store({received_, format, format.slice(message.body, received_ - batch.first)});
     received_ = end;
   }
 

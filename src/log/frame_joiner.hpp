@@ -7,7 +7,7 @@
 
 namespace tidelock {
 
-// The attendant logs such frames while a source is away.
+// The head logs such frames while a source is away.
 inline bool is_flagged(ByteView frame) {
   return std::ranges::all_of(frame, [](std::byte value) { return value == std::byte{0x80}; });
 }

@@ -3,6 +3,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kHedgeAfter = 50ms;  // Then it asks all the others too, and takes the first k.
+constexpr Duration kRepairsHedgeAfter = 400ms;
 constexpr std::size_t kDecodedBytes = 4 * kLogBatchBytes;
 
 std::vector<MachineId> machines_with(const Segment& segment, Shard shard) {
@@ -28,10 +29,17 @@ void Gatherer::gather(Segment segment, Rounds rounds, Shard wanted, Done done) {
   const LogLayout& layout = access_.directory.logs[log_];
   // The head has the latest rounds in its memory.
   const bool may_be_recent = layout.tail.state != TailState::idle && segment.rounds.end >= layout.tail.first;
-  if (may_be_recent && !segment.code.is_mirror()) segment.holders.push_back({layout.tail.head(), kWhole});
+  const bool asks_head = may_be_recent && !segment.code.is_mirror();
+  wanted_ = wanted;
+  // No network is fuller than a head's, and it gives a batch at a time. So a repair that can wait turns to it last, and
+  // so does a node elsewhere that has a backlog. See journal/frames/four-faults-on-real-machines.md.
+  const bool has_backlog_elsewhere = wanted == kWhole && access_.urgent && access_.self != layout.tail.head() &&
+                                     rounds.count() >= most_rounds(layout, segment.code);
+  const bool spares_head = is_patient_repair() || has_backlog_elsewhere;
+  last_resort_ = asks_head && spares_head ? layout.tail.head() : kNoMachine;
+  if (asks_head && !spares_head) segment.holders.push_back({layout.tail.head(), kWhole});
   segment_ = std::move(segment);
   rounds_ = rounds.within({0, rounds.first + most_rounds(layout, segment_.code)});
-  wanted_ = wanted;
   done_ = std::move(done);
   next_held_ = kForever;
   const Task from_whole = [this] { ask_for_copy(kWhole, [this] { ask_for_shards(); }); };
@@ -54,7 +62,7 @@ void Gatherer::ask_for_shards() {
   std::stable_partition(unasked_.begin(), unasked_.end(), [&](Shard shard) { return slow_.contains(shard); });
   if (unasked_.empty()) return ask_another();
   for (std::size_t i = 0; i < segment_.code.k; ++i) ask_another();
-  access_.loop.after(kHedgeAfter, hedge_.guard([this] {
+  access_.loop.after(is_patient_repair() ? kRepairsHedgeAfter : kHedgeAfter, hedge_.guard([this] {
     while (!unasked_.empty()) ask_another();
   }));
 }
@@ -62,8 +70,12 @@ void Gatherer::ask_for_shards() {
 void Gatherer::ask_another() {
   if (unasked_.empty()) {
     const std::size_t awaited = std::ranges::count_if(fetchers_, [](const auto& each) { return each.second.busy(); });
-    if (shards_.size() + awaited < segment_.code.k) finish({rounds_.first, coder().format(wanted_), {}});
-    return;
+    if (shards_.size() + awaited >= segment_.code.k) return;
+    const Task give_up = [this] { finish({rounds_.first, coder().format(wanted_), {}}); };
+    if (last_resort_ == kNoMachine) return give_up();
+    stop_asking();
+    segment_.holders.push_back({std::exchange(last_resort_, kNoMachine), kWhole});
+    return ask_for_copy(kWhole, give_up);
   }
   const Shard shard = unasked_.back();
   unasked_.pop_back();

@@ -23,6 +23,7 @@ class Gatherer {
 
  private:
   Fetch request(Shard shard) const { return {access_.directory.run, log_, segment_.epoch, rounds_, false, shard}; }
+  bool is_patient_repair() const { return wanted_ != kWhole && !access_.urgent; }
   ErasureCoder coder() const;
   void ask_for_copy(Shard shard, const Task& otherwise);
   void ask_for_shards();
@@ -35,6 +36,7 @@ class Gatherer {
   Segment segment_;
   Rounds rounds_;
   Shard wanted_ = kWhole;
+  MachineId last_resort_ = kNoMachine;  // The head, if it has yet to be asked.
   Done done_;
   Round next_held_ = kForever;
   bool has_decoded_ = false;

@@ -41,8 +41,8 @@ std::unique_ptr<Fanout> Head::open(const Tail& tail, Replica& replica) const {
 }
 
 bool Head::has_room() const {
-  return !is_at_limit() && (end() - committed_) * layout().frame_bytes < kLogWindowBytes && !tail_->backlog_is_full() &&
-         !(successor_ && successor_->backlog_is_full());
+  return limit_ && !is_at_limit() && (end() - committed_) * layout().frame_bytes < kLogWindowBytes &&
+         !tail_->backlog_is_full() && !(successor_ && successor_->backlog_is_full());
 }
 
 std::string Head::notice() const {
@@ -59,7 +59,7 @@ MachineId Head::laggard() const {
   return tail_->laggard() == kNoMachine && successor_ ? successor_->laggard() : tail_->laggard();
 }
 
-void Head::append(const Buffer& frames) {
+void Head::append(const Buffers& frames) {
   const Round first = end();
   tail_->append(frames);
   if (successor_) successor_->append(frames);

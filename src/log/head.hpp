@@ -23,6 +23,7 @@ class Head {
   void tick() { committed_at_ticks_ = {committed_at_ticks_[1], committed_at_ticks_[2], committed_}; }
   // It takes no rounds from there on, until told otherwise. Says whether that is news.
   bool limit(Round end) { return std::exchange(limit_, end) != end; }
+  void await_limit() { limit_.reset(); }  // It takes no rounds until it is given one.
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
   MachineId laggard() const;
@@ -32,7 +33,7 @@ class Head {
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
   void note_writer();
-  void append(const Buffer& frames);
+  void append(const Buffers& frames);  // Each part has whole frames.
   void note_flagged(const RoundSet& rounds) { uncommitted_flags_.add(rounds); }
   Round flagged() const { return flagged_; }  // How many of those it has committed in this epoch.
   void note_claim(Round round) {
@@ -81,7 +82,7 @@ class Head {
   };
 
   void note_first_commit(Time appended_at);
-  bool is_at_limit() const { return end() >= limit_; }
+  bool is_at_limit() const { return limit_ && end() >= *limit_; }
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   std::unique_ptr<Fanout> open(const Tail& tail, Replica& replica) const;
 
@@ -93,7 +94,7 @@ class Head {
   Task on_change_;
   Round committed_;
   std::array<Round, 3> committed_at_ticks_{};
-  Round limit_ = kForever;
+  std::optional<Round> limit_ = kForever;
   Round heard_ = 0;
   RoundSet uncommitted_flags_;
   std::map<Round, Time> claims_;

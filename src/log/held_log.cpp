@@ -79,7 +79,7 @@ void HeldLog::take_roles() {
   if (member == 0)
     head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, witness_, furthest_read_,
                                    [this] { on_change(); });
-  if (head_ && host_.first_limits.contains(log_)) head_->limit(host_.first_limits.at(log_));
+  if (head_ && host_.holds_new_heads) head_->await_limit();
   if (head_ && bequest) head_->inherit(std::move(*bequest));
   if (member != 0) follower_ = std::make_unique<Follower>(replica, witness_, tail.first);
 }

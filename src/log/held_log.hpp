@@ -46,7 +46,7 @@ struct LogHost {
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>(access.loop);
   std::vector<SavedLog> saved;                   // By log.
   std::map<LogId, std::uint64_t> source_tokens;  // See Sender.
-  std::map<LogId, Round> first_limits;           // Of heads that have yet to open here; see Head.
+  bool holds_new_heads = false;                  // Until each is given its limit; see Head.
 };
 
 using CopyId = std::pair<Epoch, Shard>;

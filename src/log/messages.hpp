@@ -31,7 +31,8 @@ struct Append {
   std::optional<std::uint32_t> echo_ms;
   // A later round for which the writer has samples. Other writers' flags for it wait, while it keeps saying so.
   std::optional<Round> claim;
-  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged, echo_ms, claim)
+  bool has_more = false;  // The rest of its batch follows at once.
+  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged, echo_ms, claim, has_more)
 };
 
 // Head to writer.

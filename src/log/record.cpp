@@ -48,18 +48,22 @@ Buffer RecordFormat::slice(const Buffer& records, Round skip, Round count) const
 }
 
 Buffer RecordFormat::make(Round first, ByteView frames, Round committed, bool is_packed) const {
+  return Buffer::build(frames.size() / frame_bytes_ * record_bytes(), [&](std::span<std::byte> records) {
+    fill(records.data(), first, frames, committed, is_packed);
+  });
+}
+
+void RecordFormat::fill(std::byte* records, Round first, ByteView frames, Round committed, bool is_packed) const {
   const Round count = frames.size() / frame_bytes_;
   TL_ASSERT(committed <= first && first + count - committed <= kPackedBit);
-  return Buffer::build(count * record_bytes(), [&](std::span<std::byte> records) {
-    for (Round from = 0; from < count; from += kGroup) {
-      const Round to = std::min(from + kGroup, count);
-      for (Round i = from; i < to; ++i) {
-        std::memcpy(&records[i * record_bytes()], &frames[i * frame_bytes_], frame_bytes_);
-        mark(&records[i * record_bytes()], first + i, committed, is_packed);
-      }
-      finish(&records[from * record_bytes()], {first + from, first + to});
+  for (Round from = 0; from < count; from += kGroup) {
+    const Round to = std::min(from + kGroup, count);
+    for (Round i = from; i < to; ++i) {
+      std::memcpy(records + i * record_bytes(), &frames[i * frame_bytes_], frame_bytes_);
+      mark(records + i * record_bytes(), first + i, committed, is_packed);
     }
-  });
+    finish(records + from * record_bytes(), {first + from, first + to});
+  }
 }
 
 void RecordFormat::mark(std::byte* record, Round round, Round commit_mark, bool is_packed) const {
@@ -137,52 +141,50 @@ RecordFormat RecordFormat::narrowed(Slot slot) const {
   return format;
 }
 
-bool RecordFormat::fits(const Buffer& records, Round index, std::size_t slot) const {
-  const std::byte* end = frame(records, index).data() + slot;
-  return slot == frame_bytes_ || (is_packed(records, index) && std::memcmp(end - 1, end, frame_bytes_ - slot) == 0);
+bool RecordFormat::fits(const std::byte* record, std::size_t slot) const {
+  if (slot == frame_bytes_) return true;
+  if ((load_word(record + frame_bytes_) & kPackedBit) == 0) return false;
+  const std::uint32_t run = std::to_integer<std::uint32_t>(record[slot - 1]) * 0x01010101U;
+  std::uint32_t differences = 0;
+  for (std::size_t at = slot; at + 4 < frame_bytes_; at += 4) differences |= load_word(record + at) ^ run;
+  return differences == 0 && load_word(record + frame_bytes_ - 4) == run;
 }
 
 Slot RecordFormat::least_slot(const Buffer& records) const {
   std::size_t slot = 4;
   for (Round i = 0, all = count(records); i < all && slot < frame_bytes_; ++i) {
-    if (fits(records, i, slot)) continue;
+    if (fits(records.data() + i * record_bytes(), slot)) continue;
     const ByteView bytes = frame(records, i);
     const auto other = std::find_if(bytes.rbegin(), bytes.rend(), [&](std::byte each) { return each != bytes.back(); });
     slot = is_packed(records, i) ? (bytes.rend() - other + 4) / 4 * 4 : frame_bytes_;
   }
-  return static_cast<Slot>(slot);
+  return static_cast<Slot>(std::min(slot, frame_bytes_));
 }
 
 Round RecordFormat::count_fitting(const Buffer& records, Slot slot) const {
   const std::size_t kept = narrowed(slot).frame_bytes_;
   const Round all = count(records);
   Round fitting = kept == frame_bytes_ ? all : 0;
-  while (fitting < all && fits(records, fitting, kept)) ++fitting;
+  while (fitting < all && fits(records.data() + fitting * record_bytes(), kept)) ++fitting;
   return fitting;
 }
 
-Buffer RecordFormat::narrow(const Buffer& records, Slot slot) const {
-  const std::size_t kept = narrowed(slot).frame_bytes_;
-  if (kept == frame_bytes_) return records;
-  return Buffer::build(count(records) * (kept + kTrailerBytes), [&](std::span<std::byte> to) {
-    const std::byte* from = records.data();
-    for (std::size_t at = 0; at < to.size(); at += kept + kTrailerBytes, from += record_bytes()) {
-      std::memcpy(&to[at], from, kept);
-      std::memcpy(&to[at + kept], from + frame_bytes_, kTrailerBytes);
-    }
-  });
+void RecordFormat::move_records(const std::byte* from, Round count, const RecordFormat& other, std::byte* to) const {
+  const std::size_t kept = std::min(frame_bytes_, other.frame_bytes_);
+  for (Round step = 0; step < count; ++step) {
+    const Round i = from == to ? count - 1 - step : step;
+    const std::byte* record = from + i * record_bytes();
+    std::byte* moved = to + i * other.record_bytes();
+    std::memmove(moved + other.frame_bytes_, record + frame_bytes_, kTrailerBytes);
+    std::memmove(moved, record, kept);
+    std::fill(moved + kept, moved + other.frame_bytes_, moved[kept - 1]);
+  }
 }
 
-Buffer RecordFormat::widen(const Buffer& narrowed_records, Slot slot) const {
-  const std::size_t kept = narrowed(slot).frame_bytes_;
-  if (kept == frame_bytes_) return narrowed_records;
-  return Buffer::build(narrowed(slot).count(narrowed_records) * record_bytes(), [&](std::span<std::byte> to) {
-    const std::byte* from = narrowed_records.data();
-    for (std::size_t at = 0; at < to.size(); at += record_bytes(), from += kept + kTrailerBytes) {
-      std::memcpy(&to[at], from, kept);
-      std::fill_n(&to[at + kept], frame_bytes_ - kept, from[kept - 1]);
-      std::memcpy(&to[at + frame_bytes_], from + kept, kTrailerBytes);
-    }
+Buffer RecordFormat::convert(const Buffer& records, const RecordFormat& other) const {
+  if (other.frame_bytes_ == frame_bytes_) return records;
+  return Buffer::build(count(records) * other.record_bytes(), [&](std::span<std::byte> to) {
+    move_records(records.data(), count(records), other, to.data());
   });
 }
 

@@ -31,6 +31,7 @@ class RecordFormat {
   Buffer slice(const Buffer& records, Round skip, Round count = kForever) const;
 
   Buffer make(Round first, ByteView frames, Round committed, bool is_packed = false) const;
+  void fill(std::byte* records, Round first, ByteView frames, Round committed, bool is_packed) const;  // The same.
   // Records whose frames are in place are completed in two steps: each is marked, and then all are finished.
   void mark(std::byte* record, Round round, Round commit_mark, bool is_packed) const;
   void finish(std::byte* records, Rounds rounds) const;
@@ -46,18 +47,23 @@ class RecordFormat {
   bool may_be_torn(Round first, const Buffer& records, Round index) const;
   Buffer sound_prefix(Round first, const Buffer& records) const;
 
-  // All of these are for shards. The first gives the sizes of narrowed records, and nothing else of it holds for them.
+  // All of these are for shards. The first gives the format of narrowed records, for which no checksum holds.
   RecordFormat narrowed(Slot slot) const;
   Slot least_slot(const Buffer& records) const;  // That holds them all. It is frame_bytes() at most, never kFullSlot.
   Round count_fitting(const Buffer& records, Slot slot) const;  // From the first on.
-  Buffer narrow(const Buffer& records, Slot slot) const;        // They must fit.
-  Buffer widen(const Buffer& narrowed_records, Slot slot) const;
+  // Gives the records another slot, which they must fit. They may be moved in place to a wider one.
+  void move_records(const std::byte* from, Round count, const RecordFormat& other, std::byte* to) const;
+  Buffer convert(const Buffer& records, const RecordFormat& other) const;
+  Buffer narrow(const Buffer& records, Slot slot) const { return convert(records, narrowed(slot)); }
+  Buffer widen(const Buffer& narrowed_records, Slot slot) const {
+    return narrowed(slot).convert(narrowed_records, *this);
+  }
 
  private:
   static constexpr std::size_t kTrailerBytes = 8;
   static constexpr Round kGroup = 16;  // So many records' checksums are worked out together.
   std::array<std::uint32_t, kGroup> checksums_of(Rounds group, const std::byte* records) const;
-  bool fits(const Buffer& records, Round index, std::size_t slot) const;
+  bool fits(const std::byte* record, std::size_t slot) const;
   bool mark_is_one_bit_off(Round round, const std::byte* record) const;
 
   std::size_t frame_bytes_;

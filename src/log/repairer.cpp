@@ -7,6 +7,9 @@ namespace {
 constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kDiskPoll = 1ms;
 constexpr Duration kPressMemory = 1s;
+constexpr Duration kBatchTime = 300ms;  // One that takes less is doubled, and one that takes twice as long is halved.
+constexpr int kMostHalvings = 4;
+constexpr std::uint64_t kLeastSkippedBytes = 8 * kMiB;
 constexpr std::size_t kBackgroundJobs = 2;
 constexpr std::uint64_t kMostDueBytes = 256 * kMiB;  // A repair that was held up does not make all of that good.
 
@@ -130,6 +133,7 @@ void Repairer::step(Key key, Job& job) {
                      : !replica.idle() && replica.synced_end() < duty->segment.rounds.end) {
     return host_.access.loop.after(replica.disk_full() ? kLookPeriod : kDiskPoll, again);
   }
+  skip_what_goes_first(job, host_.access.directory.logs[key.first], replica, *duty);
   const Rounds gap = first_gap(replica.durable(), duty->kept, job.cursor);
   if (gap.empty()) {
     if (!duty->urgent || replica.idle()) return rest(job);
@@ -140,6 +144,14 @@ void Repairer::step(Key key, Job& job) {
   const bool is_sealed = host_.access.directory.logs[key.first].find_segment(key.second.first) != nullptr;
   if (is_sealed && !replica.has_files() && replica.idle()) begun_from_nothing_.insert(key);
   fetch(key, job, *duty, gap);
+}
+
+// A log that is being trimmed loses its old rounds while they are fetched. So the first pass takes the newer half.
+void Repairer::skip_what_goes_first(Job& job, const LogLayout& log, const Replica& replica, const Duty& duty) {
+  if (std::exchange(job.has_skipped, true) || job.urgent || log.trimmed == 0 || log.tail.state == TailState::idle)
+    return;
+  const Rounds gap = first_gap(replica.durable(), duty.kept, log.trimmed);
+  if (gap.count() * log.frame_bytes > kLeastSkippedBytes) job.cursor = gap.first + gap.count() / 2;
 }
 
 // Records that have decayed are mended in place, and take no room.
@@ -159,10 +171,15 @@ void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
   const auto is_behind = [this, log = key.first] {
     return paces_.contains(log) && paces_.at(log).due_bytes >= kLogBatchBytes;
   };
+  if (!job.urgent && duty.shard != kWhole) {
+    const Round most = Gatherer::most_rounds(host_.access.directory.logs[key.first], segment.code);
+    gap.end = std::min(gap.end, gap.first + std::max<Round>(1, most >> job.halvings));
+  }
+  const Time began = host_.access.loop.now();
   (is_behind() ? job.unthrottled : job.gatherer)
       .gather(segment, gap, duty.shard,
-              [this, key, &job, gap, is_behind, k = duty.shard == kWhole ? 1 : segment.code.k](const Frames& frames,
-                                                                                               Round next_held) {
+              [this, key, &job, gap, is_behind, began, k = duty.shard == kWhole ? 1 : segment.code.k](
+                  const Frames& frames, Round next_held) {
                 Replica* replica = logs_.at(key.first).replica(key.second);
                 if (replica != nullptr) replica->store(frames.first, frames.records);
                 if (job.room) *job.room -= std::min<std::uint64_t>(*job.room, frames.records.size());
@@ -170,9 +187,19 @@ void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
                 if (const auto pace = paces_.find(key.first); pace != paces_.end())
                   pace->second.due_bytes -= std::min<std::uint64_t>(pace->second.due_bytes, frames.records.size());
                 if (job.urgent || is_behind()) return step(key, job);
-                host_.throttle->spend(frames.records.size() * k);  // To make one shard, it may have been sent k.
-                host_.throttle->when_allowed(job.life.guard([this, key, &job] { step(key, job); }));
+                const Duration took = host_.access.loop.now() - began;
+                if (took < kBatchTime) job.halvings = std::max(0, job.halvings - 1);
+                if (took > 2 * kBatchTime) job.halvings = std::min(kMostHalvings, job.halvings + 1);
+                await_turn(key, job, frames.records.size() * k);  // To make one shard, it may have been sent k.
               });
+}
+
+void Repairer::await_turn(Key key, Job& job, std::uint64_t fetched_bytes) {
+  Throttle& throttle = *host_.throttle;
+  throttle.spend(fetched_bytes);
+  throttle.receiving.spend(fetched_bytes);
+  const Task go_on = job.life.guard([this, key, &job] { step(key, job); });
+  throttle.when_allowed([&throttle, go_on] { throttle.receiving.when_allowed(go_on); });
 }
 
 }  // namespace tidelock

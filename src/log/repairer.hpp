@@ -36,6 +36,8 @@ class Repairer {
     Round cursor = 0;      // Moves past gaps that nobody could fill, so that they do not hide those after them.
     Booking room;          // For the rest, while it is active.
     Time resume_at{};
+    int halvings = 3;  // Of its batches, so that none stands long in front of live frames.
+    bool has_skipped = false;
     bool holds_log_up = false;  // It is closed meanwhile, so this waits for no turn.
     bool active = false;
     bool needed = true;
@@ -54,8 +56,10 @@ class Repairer {
   void watch_growth(LogId log);
   void start_jobs();
   void step(Key key, Job& job);
+  static void skip_what_goes_first(Job& job, const LogLayout& log, const Replica& replica, const Duty& duty);
   bool finds_room(Job& job, const Replica& replica, const Duty& duty) const;
   void fetch(Key key, Job& job, const Duty& duty, Rounds gap);
+  void await_turn(Key key, Job& job, std::uint64_t fetched_bytes);
   void rest(Job& job);
 
   const LogHost& host_;

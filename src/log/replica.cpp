@@ -194,9 +194,9 @@ void Replica::check_written_files() {
   }
 }
 
-void Replica::store(Round first, Buffer records) {
-  if (records.empty()) return;
-  queue_.push_back({first, format_, std::move(records)});
+void Replica::store(Frames batch) {
+  if (batch.records.empty()) return;
+  queue_.push_back(std::move(batch));
   // At the end of the turn, so that what arrives together is synced together.
   if (queue_.size() == 1 && !writing_) loop_.post(life_.guard([this] { write_next(); }));
 }
@@ -224,8 +224,8 @@ void Replica::write_next() {
   const Round first = queue_.front().first;
   if (const auto torn = files_.tear_hidden_by(first, durable_)) return flag(*torn);
 
-  const Rounds file = files_.make_room_for(first, durable_, queue_.front().records);
-  const Buffers parts = dequeue({first, std::min(file.end, first + files_.records_per_write())}, files_.slot_of(file));
+  const Rounds file = files_.make_room_for(durable_, queue_.front());
+  const auto parts = dequeue({first, std::min(file.end, first + files_.records_per_write())}, files_.slot_of(file));
   if (parts.empty()) {
     // The file was made for this very record, so its name has been changed. The round stays lacking here.
     spdlog::error("{} has no room for round {}; delete it", files_.path(file), first);
@@ -235,20 +235,18 @@ void Replica::write_next() {
       on_change_();
     }));
   }
-  const Rounds rounds{first, first + Buffer::total_size(parts) / format_.record_bytes()};
+  const Rounds rounds{first, parts.back().end()};
   const FileSpan span = files_.locate(file, rounds);
   writing_ = file.first;
   write_began_at_ = loop_.now();
   Disk::Done done = life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file, rounds, parts, result); });
-  if (place().shard == kWhole) return disk_.write(span.path, span.offset, parts, std::move(done));
+  Buffers stored;
+  for (const Frames& part : parts) stored.push_back(part.format.convert(part.records, format_.narrowed(span.slot)));
+  if (place().shard == kWhole) return disk_.write(span.path, span.offset, std::move(stored), std::move(done));
+  for (const Frames& part : parts) files_.note_need(part.format.least_slot(part.records));
   // A shard's readers are served from the head's memory. Zeros after it look like a torn write, and start-up would have
   // to read a full file that ended so.
   const std::size_t slack = rounds.end < file.end ? format_.narrowed(span.slot).record_bytes() : 0;
-  Buffers stored;
-  for (const Buffer& part : parts) {
-    files_.note_need(format_.least_slot(part));
-    stored.push_back(format_.narrow(part, span.slot));
-  }
   disk_.write_uncached(span.path, span.offset, std::move(stored), slack, std::move(done));
 }
 
@@ -264,15 +262,16 @@ void Replica::flag(Rounds file) {
 }
 
 // As many of these rounds as stand in order at the front of the queue, and fit that slot.
-Buffers Replica::dequeue(Rounds rounds, Slot slot) {
-  Buffers parts;
+std::vector<Frames> Replica::dequeue(Rounds rounds, Slot slot) {
+  std::vector<Frames> parts;
   while (!queue_.empty() && queue_.front().first == rounds.first && !rounds.empty()) {
     Frames& batch = queue_.front();
-    const Round count = format_.count_fitting(format_.slice(batch.records, 0, rounds.count()), slot);
+    const RecordFormat format = batch.format;
+    const Round count = format.count_fitting(format.slice(batch.records, 0, rounds.count()), slot);
     if (count == 0) break;
-    parts.push_back(format_.slice(batch.records, 0, count));
+    parts.push_back({rounds.first, format, format.slice(batch.records, 0, count)});
     rounds.first += count;
-    batch = {rounds.first, format_, format_.slice(batch.records, count)};
+    batch = {rounds.first, format, format.slice(batch.records, count)};
     if (batch.records.empty()) queue_.pop_front();
   }
   return parts;
@@ -296,9 +295,9 @@ bool Replica::finish_write(DiskResult result) {
   return false;
 }
 
-void Replica::wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult result) {
+void Replica::wrote(Rounds file, Rounds rounds, const std::vector<Frames>& parts, DiskResult result) {
   if (!finish_write(result)) {
-    queue_.push_front({rounds.first, format_, Buffer::join(parts)});
+    queue_.insert(queue_.begin(), parts.begin(), parts.end());
     return on_change_();
   }
   write_took_ += (loop_.now() - write_began_at_ - write_took_) / 8;
@@ -308,8 +307,7 @@ void Replica::wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult
   durable_.add(rounds);
   decayed_.remove(rounds);
   synced_end_ = std::max(synced_end_, rounds.end);
-  const Round last = format_.count(parts.back());
-  commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.end - last, parts.back(), last - 1));
+  commit_mark_ = std::max(commit_mark_, parts.back().commit_mark(rounds.end - 1));
   write_next();
   on_change_();
 }

@@ -39,7 +39,8 @@ class Replica {
   Round commit_mark() const { return commit_mark_; }
 
   // Throws Failure, later, if the disk fails.
-  void store(Round first, Buffer records);
+  void store(Round first, Buffer records) { store({first, format_, std::move(records)}); }
+  void store(Frames batch);  // Its records may be narrowed.
   // While it is held, records wait in memory. `for_room` if that is because the disk is full.
   void hold(bool held, bool for_room);
   void drop_unwritten() { queue_.clear(); }
@@ -89,9 +90,9 @@ class Replica {
   void distrust(Rounds file, Rounds sound);
   void write_next();
   void flag(Rounds file);
-  Buffers dequeue(Rounds rounds, Slot slot);
+  std::vector<Frames> dequeue(Rounds rounds, Slot slot);
   bool finish_write(DiskResult result);
-  void wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult result);
+  void wrote(Rounds file, Rounds rounds, const std::vector<Frames>& parts, DiskResult result);
 
   Loop& loop_;
   Disk& disk_;

@@ -188,11 +188,18 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait, bo
   if (replica == nullptr || (!recent.empty() && (request.follow || spectator)))
     return session.reply(answer, std::move(recent));
   const Rounds batch = replica->readable(rounds);
-  if (!batch.empty() && !(request.urgent && !spectator) && !held->is_fresh(batch.first)) {
-    if (!has_turn)
-      return host_.throttle->when_allowed(
-          session.request.guard([this, &session, request] { serve(session, request, false, true); }));
-    host_.throttle->spend(batch.count() * replica->format().record_bytes());
+  // A reader that keeps up with a log gets whole frames, so shards are for background work however new they are.
+  const bool is_old = !held->is_fresh(batch.first);
+  if (!batch.empty() && !(request.urgent && !spectator) && (is_old || request.shard != kWhole)) {
+    Throttle& throttle = *host_.throttle;
+    if (!has_turn) {
+      const Task go_on = session.request.guard([this, &session, request] { serve(session, request, false, true); });
+      const Task send = [&throttle, go_on] { throttle.sending.when_allowed(go_on); };
+      return is_old ? throttle.when_allowed(send) : send();
+    }
+    const std::uint64_t bytes = batch.count() * replica->format().record_bytes();
+    if (is_old) throttle.spend(bytes);
+    if (!request.is_near) throttle.sending.spend(bytes);
   }
   // A repairer gets what is on the disk, so that damage to one copy has the others looked at. If those are damaged
   // too, memory may have the last copy.

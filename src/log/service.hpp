@@ -20,7 +20,7 @@ class LogService {
   void limit(LogId feed, Round end) {
     if (logs_.contains(feed)) logs_.at(feed).limit(end);
   }
-  void limit_new_heads(const std::map<LogId, Round>& ends) { host_.first_limits = ends; }
+  void hold_new_heads(bool holds) { host_.holds_new_heads = holds; }
   void note_rewind_points(const std::function<Round(LogId)>& of_log) {
     for (auto& [log, held] : logs_) held.note_rewind_point(of_log(log));
   }

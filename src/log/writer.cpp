@@ -10,9 +10,10 @@ constexpr Duration kOverdue = 750ms;  // A head repeats itself more often than t
 constexpr Duration kPatience = 5s;
 constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
 constexpr std::size_t kMostGatheredBytes = 7 * kLogBatchBytes / 4;
+constexpr std::size_t kWorthAMessageBytes = 32 * kKiB;
 constexpr std::size_t kOpeningBytes = 6 * kLogBatchBytes;
-constexpr std::size_t kUsuallyInFlight = 2;  // Messages.
-constexpr Duration kOutputPeriod = 8ms;      // Somebody waits for it, and a run has few.
+constexpr std::size_t kUsuallyInFlight = 2;      // Messages.
+constexpr Duration kShortestOutputPeriod = 8ms;  // Somebody waits for it, and a run has few.
 constexpr Duration kClaimPeriod = 100ms;
 }  // namespace
 
@@ -49,8 +50,11 @@ void LogWriter::push_parts(Buffers parts) {
   const Round count = bytes / frame_bytes_;
   TL_ASSERT(count > 0 && count <= room() && bytes % frame_bytes_ == 0);
   if (settled()) progress_at_ = access_.loop.now();
-  const std::size_t worth_sending_bytes = period_factor_ * kWorthSendingBytes;
-  if ((end_ - sent_) * frame_bytes_ + bytes > period_factor_ * kMostGatheredBytes) send_gathered();
+  // A head that has enough to be going on with would gain nothing by getting a large push at once.
+  const bool is_busy = layout().is_feed && unacked_.size() >= kUsuallyInFlight && acked_ > first_new_;
+  const int factor = is_busy ? kMostPeriodFactor : layout().is_feed ? period_factor(clock_) : 1;
+  const std::size_t worth_sending_bytes = factor * kWorthSendingBytes;
+  if ((end_ - sent_) * frame_bytes_ + bytes > factor * kMostGatheredBytes) send_gathered();
   const bool is_first = gathered_.empty();
   std::ranges::move(parts, std::back_inserter(gathered_));
   end_ += count;
@@ -67,7 +71,8 @@ void LogWriter::send_in_time() {
 
 Duration LogWriter::time_to_gather() const {
   const int shifts = shifts_for(access_.directory, layout().tail.ensemble);
-  const Duration period = layout().is_feed ? kShortestFeedPeriod * std::max(shifts, period_factor_) : kOutputPeriod;
+  const Duration period = layout().is_feed ? kShortestFeedPeriod * std::max(shifts, period_factor(clock_))
+                                           : period_within(clock_, 32, kShortestOutputPeriod);
   // A head that is late may have more messages than it can handle, so it gets fewer, and fuller ones.
   const Duration interval = unacked_.size() <= kUsuallyInFlight       ? period
                             : unacked_.size() == kUsuallyInFlight + 1 ? 32ms
@@ -119,8 +124,27 @@ void LogWriter::transmit() {
   const auto is_sent = [&](const Batch& batch) { return batch.rounds.end <= transmitted_; };
   for (auto batch = std::ranges::partition_point(unacked_, is_sent); connection_ && batch != unacked_.end(); ++batch) {
     if (is_opening && (batch->rounds.first - acked_) * frame_bytes_ >= kOpeningBytes) return;
-    send(*connection_, append_of(batch->rounds), batch->parts);
+    transmit(*batch);
     transmitted_ = batch->rounds.end;
+  }
+}
+
+// A message's parts are joined on the way. On the head's own machine nothing else copies them, so each goes by itself.
+void LogWriter::transmit(const Batch& batch) {
+  const bool is_near = layout().tail.head() == access_.self;
+  Round first = batch.rounds.first;
+  Buffers parts;
+  std::size_t bytes = 0;
+  for (const Buffer& part : batch.parts) {
+    bytes += parts.emplace_back(part).size();
+    const Rounds rounds{first, first + bytes / frame_bytes_};
+    const bool has_more = rounds.end < batch.rounds.end;
+    if (has_more && (!is_near || bytes < kWorthAMessageBytes || bytes % frame_bytes_ != 0)) continue;
+    Append append = append_of(rounds);
+    append.has_more = has_more;
+    send(*connection_, append, std::exchange(parts, {}));
+    first = rounds.end;
+    bytes = 0;
   }
 }
 

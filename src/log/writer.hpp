@@ -20,7 +20,7 @@ class LogWriter {
  public:
   LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender = {});
 
-  void follow(const ClockSettings& clock) { period_factor_ = period_factor(clock); }  // For a feed.
+  void follow(const ClockSettings& clock) { clock_ = clock; }
 
   Round end() const { return end_; }
   Round acked() const { return acked_; }
@@ -60,6 +60,7 @@ class LogWriter {
   void send_in_time();
   void send_gathered();
   void transmit();
+  void transmit(const Batch& batch);
   void receive(const Message& message);
 
   LogAccess access_;
@@ -67,7 +68,7 @@ class LogWriter {
   Sender sender_;
   std::size_t frame_bytes_;
   Round window_;
-  int period_factor_ = 1;
+  ClockSettings clock_;
   Round acked_;
   Round end_;
   Round sent_;

@@ -57,7 +57,6 @@ class SourceProcess {
   virtual std::optional<std::string> ending() const = 0;
   // By its own word, if it has just moved on. A recording may begin before round 0.
   virtual std::optional<std::int64_t> is_at() const { return {}; }
-  virtual std::string note() const { return {}; }  // For its successors.
   virtual Time last_spoke_at() const = 0;
   virtual std::string last_message() const = 0;  // On standard error.
 

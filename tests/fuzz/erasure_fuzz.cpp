@@ -31,7 +31,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Round first = draw.number() % kForever;
   std::string frames = draw.ConsumeRandomLengthString();
   frames.resize(draw.below(6) * frame_bytes, 'x');
-  const Frames whole = coder.make(first, Buffer(frames).view(), first);
+  const auto [whole, narrowed] = coder.make(first, {Buffer(frames)}, first);
   std::vector<Frames> shards = coder.encode(whole);
   TL_ASSERT(shards.size() == code.n);
   if (code.is_mirror()) return 0;
@@ -44,6 +44,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     Frames& shard = shards[member];
     const Slot slot = shard.format.least_slot(shard.records);
     TL_ASSERT(shard.format.widen(shard.format.narrow(shard.records, slot), slot) == shard.records);
+    TL_ASSERT(narrowed[member].format.convert(narrowed[member].records, shard.format) == shard.records);
     if (draw.below(4) == 3) shard.records = shard.format.sound_prefix(first, damage(shard.records, draw));
     end = std::min(end, shard.end());
     given.emplace(code.shard_of(member), shard);

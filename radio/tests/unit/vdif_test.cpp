@@ -82,7 +82,7 @@ Values decoded(Frame frame, VdifOptions options = {}) {
 auto refusal(const std::string& text) { return testing::ThrowsMessage<BadInput>(testing::HasSubstr(text)); }
 
 TEST(Vdif, SamplesAreOffsetBinaryFromTheLowBitsUp) {
-  EXPECT_THAT(decoded({.bits = 1}), ElementsAre(-16, 16, 16, 16));
+  EXPECT_THAT(decoded({.bits = 1}, {{.trusts_coding = true}}), ElementsAre(-16, 16, 16, 16));
   EXPECT_THAT(decoded({.bits = 2}), ElementsAre(8, 24, -8, -24));
   EXPECT_THAT(decoded({.bits = 4}), ElementsAre(36, -42, -24, 18));
   EXPECT_THAT(decoded({.bits = 8}), ElementsAre(-98, 52, -127, 127));
@@ -177,6 +177,17 @@ TEST(Vdif, TheWrongSignBitIsRefusedAtAnyUsualLevel) {
   }
 }
 
+TEST(Vdif, OneBitIsRefusedUntilItsCodingIsStated) {
+  for (const bool twos : {false, true}) {
+    std::string bytes = sampled(1, 0.8, twos, noise_of(1));
+    bytes.resize(bytes.size() / 2);  // One second.
+    EXPECT_THAT(objection_to(bytes, {}), testing::HasSubstr("--trust-coding for VDIF's own, or --twos-complement"));
+    double mean = 0;
+    EXPECT_EQ(objection_to(bytes, {.twos_complement = twos, .trusts_coding = !twos}, &mean), "");
+    EXPECT_GT(mean, 3);
+  }
+}
+
 // The outer codes begin one step from zero, which is best at about one sigma.
 TEST(Vdif, TheWrongSignBitOfTwoIsRefusedAndSoIsItsTwinAHighGain) {
   for (const double rms : {0.5, 0.8, 1.0, 1.2}) {
@@ -232,7 +243,8 @@ TEST(Vdif, OtherFilesAreToldThatTheyAreNotVdif) {
 TEST(Vdif, OneChannelIsTakenWithBothItsParts) {
   EXPECT_THAT(decoded({.complex = true, .log_channels = 1}, {{.channel = 1}}), ElementsAre(-127, 127, -127, 1));
   EXPECT_THAT(decoded({.bits = 2, .complex = true, .log_channels = 1}, {{.channel = 1}}), ElementsAre(-8, -24, 24, 8));
-  EXPECT_THAT(decoded({.bits = 1, .log_channels = 2}, {{.channel = 2}}), ElementsAre(16, -16, 16, -16));
+  EXPECT_THAT(decoded({.bits = 1, .log_channels = 2}, {{.channel = 2, .trusts_coding = true}}),
+              ElementsAre(16, -16, 16, -16));
   EXPECT_THAT([] { decoded({}, {{.channel = 1}}); }, refusal("only channels 0 to 0"));
 }
 

@@ -6,6 +6,12 @@ namespace tidelock {
 namespace {
 constexpr Round kPeriodsAhead = 3;
 constexpr std::size_t kSpareCuts = 6;  // Beyond the pending ones: those in use, and those not yet reported.
+
+// While one cut is pressing, those that are thinned make way for it on the disk too.
+bool keeps(const CutDirective& directive, Round cut, bool on_disk) {
+  return directive.keeps(cut, on_disk && !(directive.is_pressing && std::ranges::count(directive.thinned, cut) > 0));
+}
+
 }  // namespace
 
 void CutTaker::begin(Generation cell, const std::map<NodeId, Assignment>& assignments) {
@@ -25,12 +31,12 @@ void CutTaker::obey(std::vector<CutDirective> by_part) {
   const auto is_obsolete = [&](const Snapshot& snapshot, bool on_disk) {
     if (snapshot.node >= shape_.part.size()) return true;
     const PartId part = shape_.part[snapshot.node];
-    if (!directives_[part].keeps(snapshot.cut, on_disk)) return true;
+    if (!keeps(directives_[part], snapshot.cut, on_disk)) return true;
     if (!on_disk && directives_[part].is_pending(snapshot.cut)) pending[part].insert(snapshot.cut);
     return false;
   };
   checkpoints_.drop(is_obsolete, [&](Round cut) {
-    return std::ranges::any_of(directives_, [&](const CutDirective& part) { return part.keeps(cut, true); });
+    return std::ranges::any_of(directives_, [&](const CutDirective& part) { return keeps(part, cut, true); });
   });
   for (PartId part = 0; part < pending.size(); ++part) {
     if (pending[part].size() >= directives_[part].most_pending + kSpareCuts) directives_[part].period = 0;

@@ -32,6 +32,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
       feeds_.try_emplace(log, access, log, region_, placed.ring, plan.last_round());
     } else {
       outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, std::bind_front(listener.on_refused, log));
+      outputs_.back().follow(plan.clock());
     }
   }
   wiring_.relay.region = region_;

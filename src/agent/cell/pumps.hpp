@@ -58,6 +58,7 @@ class OutputPump {
  public:
   OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
              std::function<void(const Refused&)> on_refused);
+  void follow(const ClockSettings& clock) { writer_.follow(clock); }
   void pump();
 
  private:

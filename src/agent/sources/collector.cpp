@@ -17,11 +17,6 @@ constexpr Duration kOthersPatience = 1500ms;
 constexpr Duration kLeastHold = 10s;  // For a machine that restarts. Its disk may have far more than --hold.
 constexpr std::size_t kWindowBytes = 16 * kMiB;
 
-void add_flags(Buffers& parts, std::size_t bytes) {
-  static const Buffer kFlags(std::string(kLogBatchBytes, '\x80'));
-  while (bytes > 0) bytes -= parts.emplace_back(kFlags.slice(0, bytes)).size();
-}
-
 }  // namespace
 
 Collector::Collector(LogAccess access, LogId feed, FeedStreams& own, CollectorOptions options)

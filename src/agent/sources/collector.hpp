@@ -7,7 +7,7 @@
 // A `receive` that was started by hand, or that reads a capture, volunteers, and is then asked as a machine is. Each is
 // told of the others, so that a new head learns from the first whom else to await.
 //
-// Another writer may be at the same log: `feed`, `operate`, or the attendant if the feed has no receiver left. The
+// Another writer may be at the same log: `feed`, `operate`, or the stand-in if the feed has no receiver left. The
 // log keeps what reaches it first. So this goes on from the log's end, flags nothing while the other is adding rounds,
 // and claims the round of its next samples, so that the other's flags stop there.
 #pragma once

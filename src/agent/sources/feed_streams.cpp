@@ -53,11 +53,11 @@ void FeedStreams::listen(const StreamJob& job, Round end, bool can_share_its_por
 
 void FeedStreams::take_up(const StreamJob& job, Round end) {
   const StreamId stream = streams_.name_of(job);
-  const ByteSet samples =
-      streams_.look(stream).held.within(ByteSpan{logged_end(), first_byte_of(end, layout().frame_bytes)});
-  if (samples.empty() || entries_.contains(stream)) return;
-  entries_[stream] = {{access_.directory.run, feed_, {logged_end(), samples.end()}}, Use::ended};
+  const ByteSpan wanted{logged_end(), first_byte_of(end, layout().frame_bytes)};
+  if (streams_.look(stream).held.within(wanted).empty() || entries_.contains(stream)) return;
+  entries_[stream] = {{access_.directory.run, feed_, wanted}, Use::closing, access_.loop.now()};
   streams_.mark(stream, entries_.at(stream).mark);
+  look();
 }
 
 void FeedStreams::stop_listening() {
@@ -99,6 +99,7 @@ void FeedStreams::look() {
   const bool has_heard = present.reception == Reception::hearing && reach_of(present) > logged_end();
   const Round heard_from = std::min(present.held.next(0), present.settled);
   Reception best = Reception::closed;
+  std::map<Reception, int> pids;
   Round least_wanted = kForever;
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [stream, entry] = *next++;
@@ -123,6 +124,7 @@ void FeedStreams::look() {
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, logged_end());
     if (!access_.directory.unproven) pass(stream, entry, state);
     if (entry.use != Use::ended) best = std::max(best, state.reception);
+    if (entry.use == Use::open && state.pid != 0) pids[state.reception] = state.pid;
     const Bookmark& mark = entry.mark;
     if (entry.use == Use::ended && state.held.within(mark.wanted).empty() && state.held.within(mark.kept).empty()) {
       streams_.unmark(stream, mark.run, feed_);
@@ -133,7 +135,10 @@ void FeedStreams::look() {
     if (!mark.wanted.empty()) least_wanted = std::min(least_wanted, mark.wanted.first);
   }
   sound_.remove({0, least_wanted});
-  if (std::exchange(reception_, best) != best) changed_at_ = now;
+  // What one process has heard proves nothing of the next.
+  if (best != reception_ || (best == Reception::hearing && pids[best] != pid_)) changed_at_ = now;
+  reception_ = best;
+  pid_ = pids[best];
   if (now - losses_.since > kLossPeriod)
     losses_ = {.since = now, .were_many = losses_.lacked * kBytesForEachLost > losses_.logged};
 }
@@ -223,7 +228,7 @@ ReceiverReport FeedStreams::report() const {
     report.dropped_bytes += state.dropped_bytes;
     if (entry.use != Use::open) continue;
     report.is_outdated |= present_ && stream != present_;
-    if (state.reception == reception_) report.pid = state.pid;
+    if (state.pid == pid_) report.pid = pid_;
     if (stream == present_) report.trouble = state.trouble;
   }
   report.unlogged = rounds_of(hull_of(unlogged), layout().frame_bytes);

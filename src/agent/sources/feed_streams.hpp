@@ -19,7 +19,8 @@ class FeedStreams {
   // once if the two cannot both listen. Both calls are idempotent.
   void listen(const StreamJob& job, Round end, bool can_share_its_port);
   void stop_listening();
-  // Bookmarks the samples that this machine has of that job for another run, if this feed lacks them.
+  // Bookmarks the samples that this machine has of that job for another run, if this feed lacks them. The stream counts
+  // as closing, so this feed also gets what comes while its own receivers start.
   void take_up(const StreamJob& job, Round end);
   void follow(FeedList list) { list_ = std::move(list); }
 
@@ -69,6 +70,7 @@ class FeedStreams {
   bool is_checking_ = false;
   Losses losses_;
   Reception reception_ = Reception::closed;
+  int pid_ = 0;  // Of a receiver that has that reception, and is to go on.
   Time changed_at_;
   Ticker ticker_;
   Lifetime life_;

@@ -129,4 +129,9 @@ inline std::vector<SampleSpan> samples_of(const Pulled& pulled, const Buffer& bo
   return samples;
 }
 
+inline void add_flags(Buffers& parts, std::size_t bytes) {
+  static const Buffer kFlags(std::string(kLogBatchBytes, '\x80'));
+  while (bytes > 0) bytes -= parts.emplace_back(kFlags.slice(0, bytes)).size();
+}
+
 }  // namespace tidelock

@@ -49,6 +49,18 @@ FeedList Receivers::list_of(LogId id) const {
   return list;
 }
 
+// A machine that another run lists for the same command may have samples, and have yet to report them to this run.
+FeedList Receivers::suppliers_of(LogId id) const {
+  FeedList list = list_of(id);
+  if (listed_by_others_.empty() || !plan_.has_receiver(id)) return list;
+  std::set<MachineId> machines(list.machines.begin(), list.machines.end());
+  for (auto [next, end] = listed_by_others_.equal_range(command_of(plan_, id)); next != end; ++next) {
+    if (next->second < plan_.machines.size()) machines.insert(next->second);
+  }
+  list.machines.assign(machines.begin(), machines.end());
+  return list;
+}
+
 StreamJob Receivers::job_of(LogId id) const {
   return {command_of(plan_, id), plan_.logs[id].frame_bytes, graph_->rate, start_,
           sampling_->real,       first_submitted_s(plan_)};
@@ -62,6 +74,9 @@ void Receivers::follow(const std::shared_ptr<const Graph>& graph) {
   }
   if (!graph_) graph_ = graph;
   if (!plan_.options.sources.empty() && (!feeds_.empty() || !streams_->list().empty())) learn_sampling();
+  for (LogId id = 0; graph_ && graph_->is_feed(id); ++id) {
+    if (leads(id) && !plan_.logs[id].borrowed) learn_sampling();
+  }
   look();
 }
 
@@ -76,6 +91,7 @@ void Receivers::learn_sampling() {
 
 void Receivers::note_other_runs(const ClusterMap& map) {
   rivals_.clear();
+  listed_by_others_.clear();
   if (plan_.options.sources.empty()) return;
   set_aside_.clear();
   for (const auto& [id, straggler] : map.stragglers) {
@@ -84,12 +100,15 @@ void Receivers::note_other_runs(const ClusterMap& map) {
   for (const auto& [run, other] : map.runs) {
     if (run == plan_.run) continue;
     for (const auto& [feed, list] : other.listed) {
+      if (!other.has_receiver(feed)) continue;
+      const std::string command = command_of(other, feed);
+      for (const auto& [machine, listing] : list) listed_by_others_.emplace(command, machine);
       const auto listens_here = [&](const auto& entry) {
         return entry.second == Listing::listening && map.machines[entry.first].host == map.machines[access_.self].host;
       };
-      if (other.has_receiver(feed) && !other.options.sources.at(feed).standby && takes_input(other, feed) &&
+      if (!other.options.sources.at(feed).standby && takes_input(other, feed) &&
           std::ranges::any_of(list, listens_here))
-        rivals_.push_back({run, feed, other.logs[feed].name, command_of(other, feed)});
+        rivals_.push_back({run, feed, other.logs[feed].name, command});
     }
   }
 }
@@ -105,14 +124,23 @@ void Receivers::take_up_streams() {
   }
 }
 
+void Receivers::take_up_antennas() {
+  if (!sampling_ || sampling_->flag_silent == 0s || !plan_.options.is_original()) return;
+  for (const LogId id : sampling_->antennas) {
+    if (leads(id) && !plan_.logs[id].borrowed) feed_of(id);
+  }
+}
+
 void Receivers::look() {
   take_up_streams();
+  take_up_antennas();
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     auto& [id, feed] = *next++;
     feed.closed_since = takes_input(plan_, id) ? kNever : std::min(feed.closed_since, access_.loop.now());
     feed.own.follow(list_of(id));
     steer_stream(id, feed);
     steer_collector(id, feed);
+    steer_stand_in(id, feed);
   }
 }
 
@@ -161,7 +189,7 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
   if (has_receiver) logs_.admit_source(id, feed.token);
   feed.collector->dismiss_sources_but(logs_.admitted_source(id));
   if (!has_receiver && !feed.collector->has_volunteers()) return feed.collector.reset();
-  feed.collector->follow(list_of(id));
+  feed.collector->follow(suppliers_of(id));
   feed.collector->follow(plan_.options.clock);
   feed.collector->note_set_aside(set_aside_);
   feed.collector->end_at(plan_.options.rounds);
@@ -171,10 +199,24 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
   feed.collector->note_sampled(static_cast<Round>(std::clamp(sampled, 0.0, static_cast<double>(kForever))));
 }
 
+void Receivers::steer_stand_in(LogId id, Feed& feed) {
+  const bool is_collected =
+      plan_.has_receiver(id) || (feed.collector && feed.collector->reception_of_volunteers() != Reception::closed);
+  if (is_collected || !leads(id) || !sampling_ || sampling_->flag_silent == 0s || !sampling_->antennas.contains(id))
+    return feed.stand_in.reset();
+  if (!feed.stand_in) feed.stand_in.emplace(access_, id, sampling_->flag_silent, graph_->rate);
+  feed.stand_in->look(takes_input(plan_, id) ? logs_.head(id) : nullptr);
+}
+
 void Receivers::obey(const RunDirective& directive) {
   if (!feeds_.empty() && directive.room_to_leave && is_logging(plan_.state))
     streams_->leave_room(directive.room_to_leave->by_receivers);
   for (auto& [id, feed] : feeds_) {
+    if (feed.stand_in) {
+      feed.stand_in->note_array({.round = std::min(directive.array_round, plan_.options.rounds),
+                                 .heard_at = access_.loop.now() - directive.array_quiet_ms * 1ms,
+                                 .awaits_feed = std::ranges::count(directive.awaited_feeds, id) > 0});
+    }
     if (!feed.collector) continue;
     const auto limit = directive.feed_limits.find(id);
     const Round end = std::min(plan_.options.rounds, limit != directive.feed_limits.end() ? limit->second : kForever);
@@ -214,6 +256,12 @@ void Receivers::answer(Session& session, const Message& message) {
   check_pull(pull, plan_);
   well_formed(!session.is_busy && session.connection->queued_bytes() <= kMaxMessageBytes,
               "a collector that does not wait for its answer");
+  // Until it has taken up the streams of other runs, it must deny nothing.
+  const bool has_none = !feeds_.contains(pull.feed) || feeds_.at(pull.feed).own.empty();
+  if (has_none && !sampling_ && plan_.has_receiver(pull.feed) && streams_ != nullptr && !streams_->list().empty()) {
+    learn_sampling();
+    return send(*session.connection, Pulled{.streams = {{.reception = Reception::absent}}, .list = list_of(pull.feed)});
+  }
   if (!feeds_.contains(pull.feed)) return send(*session.connection, Pulled{.list = list_of(pull.feed)});
   session.is_busy = true;
   const auto reply = [&session](const Pulled& pulled, const std::vector<SampleSpan>& samples) {
@@ -225,14 +273,14 @@ void Receivers::answer(Session& session, const Message& message) {
 
 void Receivers::report(RunReport& report) const {
   for (const auto& [id, feed] : feeds_) {
-    // So the attendant learns that this feed is not for it to flag.
     const bool speaks_for_volunteers = feed.collector && !plan_.has_receiver(id);
     const Reception volunteers = speaks_for_volunteers ? feed.collector->reception_of_volunteers() : Reception::closed;
     if (!feed.own.empty() || plan_.listing(id, access_.self) || volunteers != Reception::closed) {
       ReceiverReport& receiver = report.receivers.emplace_back(feed.own.report());
       receiver.reception = std::max(receiver.reception, volunteers);
     }
-    if (feed.collector && feed.collector->is_flagging_silence()) report.silent_feeds.push_back(id);
+    if ((feed.collector && feed.collector->is_flagging_silence()) || (feed.stand_in && feed.stand_in->has_given_up()))
+      report.silent_feeds.push_back(id);
   }
 }
 

@@ -1,11 +1,12 @@
 // One machine's part in the feeds of a run that have receivers. It keeps a stream for each feed that it is listed for,
 // answers those feeds' collectors, and runs the collector of each feed whose head is here. Any other feed has a
-// collector while it has volunteers.
+// collector while it has volunteers, and with --flag-silent a stand-in while none of those is live.
 //
 // Streams and bookmarks outlive this, so a recovery or a restart of the agent costs no sample.
 #pragma once
 
 #include "agent/sources/collector.hpp"
+#include "agent/sources/stand_in.hpp"
 #include "cluster/cluster_map.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/report.hpp"
@@ -38,6 +39,7 @@ class Receivers {
     FeedStreams own;
     std::optional<Collector> collector;
     std::uint64_t token = 0;  // The collector's, or 0 if it is only for volunteers.
+    std::optional<StandIn> stand_in;
     Time closed_since = kNever;
     RunId yielded_to = 0;  // The rival that has its port.
   };
@@ -49,14 +51,17 @@ class Receivers {
 
   Feed& feed_of(LogId id);
   FeedList list_of(LogId id) const;
+  FeedList suppliers_of(LogId id) const;
   StreamJob job_of(LogId id) const;
   void learn_sampling();
   void take_up_streams();
+  void take_up_antennas();
   void look();
   void steer_stream(LogId id, Feed& feed);
   bool leads(LogId id) const { return is_logging(plan_.state) && plan_.logs[id].tail.head() == access_.self; }
   void start_collector(LogId id, Feed& feed);
   void steer_collector(LogId id, Feed& feed);
+  void steer_stand_in(LogId id, Feed& feed);
   void welcome(ConnectionPtr connection, const Volunteering& volunteering);
   RunId rival_of(LogId id, const Feed& feed) const;
   void answer(Session& session, const Message& message);
@@ -71,6 +76,7 @@ class Receivers {
   std::optional<std::int64_t> start_;
   std::uint64_t taken_up_for_ = 0;  // The submission.
   std::vector<Rival> rivals_;
+  std::multimap<std::string, MachineId> listed_by_others_;  // By the receiver's command.
   std::set<MachineId> set_aside_;
   std::map<LogId, Feed> feeds_;
   Sessions<Session> sessions_;

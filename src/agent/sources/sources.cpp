@@ -47,7 +47,7 @@ void Sources::follow(const Graph& graph) {
 bool Sources::may_start(const Job& job) const {
   return !plan_.unproven && std::ranges::any_of(job.feeds, [&](LogId feed) {
     const Head* head = logs_.head(feed);
-    return head != nullptr && (job.attends || head->end() < plan_.options.rounds);
+    return head != nullptr && head->end() < plan_.options.rounds;
   });
 }
 
@@ -105,7 +105,7 @@ void Sources::watch(const Job& job, State& state) {
   if (!ending) return;
   if (const std::string said = state.process->last_message(); !said.empty()) *ending += ", and last said: " + said;
   const auto is_complete = [&](LogId each) {
-    return !job.attends && logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
+    return logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
   };
   note_failure(job, state, std::ranges::all_of(job.feeds, is_complete) ? "" : std::move(*ending));
 }
@@ -147,7 +147,8 @@ std::string Sources::complaint(const Job& job, const State& state, LogId feed) c
   const Head* head = logs_.head(feed);
   if (head == nullptr || head->end() >= plan_.options.rounds) return {};
   const bool is_idle = now - state.started_at > kLongestPause && state.supply.last_at < state.started_at;
-  const bool may_be_held_back = job.attends || state.pump->has_taken_any();
+  const bool is_trigger = plan_.options.watches != 0;  // No graph or schedule holds it back.
+  const bool may_be_held_back = job.attends || (state.pump->has_taken_any() && !is_trigger);
   const bool speaks = now - state.supply.awaited_since > kLately && now - state.process->last_spoke_at() < kLately;
   return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
 }
@@ -162,7 +163,6 @@ std::vector<SourceReport> Sources::report() const {
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = state.process->is_at() || state.pump->is_catching_up();
       report.is_catching_up = moves_on && (!state.always_ends_there || state.reached > state.ended_at);
-      report.note = state.process->note();
       report.complaint = complaint(job, state, feed);
     }
   }

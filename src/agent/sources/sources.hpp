@@ -27,7 +27,7 @@ class Sources {
     std::string command;
     std::vector<LogId> feeds;      // One, except that a single process makes all the noise.
     std::uint64_t submission = 0;  // Of that one, which reads the run's options once.
-    bool attends = false;          // It writes to other feeds too, so it is needed even when its own is complete.
+    bool attends = false;          // It follows other feeds, and so may stand still with them.
     auto operator<=>(const Job&) const = default;
   };
   // What the head here has had from it.

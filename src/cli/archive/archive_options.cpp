@@ -219,11 +219,14 @@ OpenArchive::OpenArchive(const ArchiveOptions& options, Unvouched unvouched)
   if (options.trust_code) remember_code(loaded.graph);
   const archive::Manifest& manifest = archive.manifest();
   if (options.is_only_read) return;
+  if (manifest.contents == archive::Contents::input && options.takes_recording) return;
   if (!can_be_run() && options.only_compares && changes.empty()) return;
   if (!can_be_run()) {
     throw BadInput(
-        fmt::format("the archive has only {}, so nothing can be run again; `tidelock read --archive` gives them",
-                    manifest.contents == archive::Contents::input ? "a recording's feeds" : "outputs"));
+        manifest.contents == archive::Contents::input
+            ? "the archive has only a recording's feeds, so nothing can be run again; `tidelock import` it, "
+              "and replay that run with a --graph"
+            : "the archive has only outputs, so nothing can be run again; `tidelock read --archive` gives them");
   }
   const auto [from, to] = resolve(options.span);
   start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];

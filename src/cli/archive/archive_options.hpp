@@ -18,6 +18,7 @@ struct ArchiveOptions {
   std::string graph;
   bool other_code = false;
   std::vector<std::string> plugins;
+  bool takes_recording = false;
   bool only_compares = false;  // No output leaves, so none need say that another graph made it.
 
   bool is_only_read = false;  // So it need not be one that can be run again, and `span` is left to its reader.

@@ -22,4 +22,9 @@ struct ArchiveOutcome {
 ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
                            const ArchiveRun& run);
 
+// Logs the feeds of a recording's archives, which are one span after another, in any order. It checks them all before
+// it asks for the `session`.
+Status import_recording(ArchiveOptions options, const std::vector<std::string>& folders, const ClusterLocation& cluster,
+                        const std::function<ClientSession&()>& session, const ArchiveRun& run);
+
 }  // namespace tidelock::cli

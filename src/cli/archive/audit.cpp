@@ -26,7 +26,9 @@ Action define(CLI::App& app) {
   app.add_option("--at-once", rerun->at_once,
                  "How many pieces of a run to audit side by side (default: as there is room)")
       ->check(CLI::Range(1, 16));
-  for (const char* option : {"--dir", "--etcd", "--run", "--at-once"}) app.get_option(option)->excludes("folder");
+  app.add_flag("--json", rerun->json, "Print a run's verdict as JSON: identical, node, round and text");
+  for (const char* option : {"--dir", "--etcd", "--run", "--at-once", "--json"})
+    app.get_option(option)->excludes("folder");
   app.get_option("--graph")->needs("folder");
   app.footer(
       "Prints `identical` (exit code 0), or `different` or `could not tell` (1). It exits with 2 if an archive is\n"

@@ -5,8 +5,10 @@
 #include <charconv>
 #include <cmath>
 
+#include "archive/series.hpp"
 #include "core/checksum.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/disk/archive_folder.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "linux/os/process.hpp"
 
@@ -31,10 +33,35 @@ Round rounds_in(const std::string& every, const Graph& graph) {
   return static_cast<Round>(std::clamp(std::round(count * kSeconds.at(unit) * graph.rate), 1.0, 1e15));
 }
 
+// A command that failed, or was interrupted, may have taken some of it. To give it the rest could undo its good copy.
+bool is_whole(const fs::path& path) {
+  const auto has_signature = [](const archive::Files& files, const Buffer&) {
+    for (const char* name : {archive::kSignaturePath, archive::kSignerPath}) {
+      if (!files.size(name)) archive::damaged(name, "is missing");
+    }
+  };
+  try {
+    ArchiveFolder folder(path);
+    archive::check_everything(archive::Archive(folder, has_signature), {0, kForever});
+    return true;
+  } catch (const BadInput&) {
+    fmt::print(stderr, "{} is no longer whole, so it is written again\n", path.string());
+    return false;
+  }
+}
+
+// Asked in this order, it is never so of a folder that another export is writing.
+bool has_lost_its_manifest(const fs::path& path) {
+  return is_directory(path) && !is_empty(path) && !exists(path / archive::kUnfinishedPath) &&
+         !exists(path / archive::kManifestPath);
+}
+
 class Follower {
  public:
   explicit Follower(Following following) : options_(std::move(following)), session_(options_.cluster.resolve()) {
     if (options_.cluster.is_stopped()) throw BadInput("--follow needs a cluster that is running");
+    if (!options_.cluster.resolve().key.may_write())
+      throw BadInput("--follow needs the full key, since this key could never remove its pin; export a span instead");
     session_.run_status();  // It refuses a run that there is not.
     session_.await_observation();
     const Graph graph = session_.graph();
@@ -75,6 +102,10 @@ class Follower {
   std::string pin_at(Round first) const { return pin_prefix_ + std::to_string(first); }
   RunId run_id() const { return options_.cluster.run.run; }
 
+  void hold_from(Round first) {
+    session_.ask({.verb = Verb::pin, .run = run_id(), .name = pin_at(first), .span = {first, end_}});
+  }
+
   Status status() {
     Status status = session_.ask({.run = run_id(), .links_of = kNoLinks});
     if (status.phase != Phase::normal) throw Failure(kNeedsRecovery);
@@ -83,15 +114,21 @@ class Follower {
 
   void begin(std::optional<Round> from) {
     Status now = status();
+    Round held_to = 0;
     for (const auto& [name, pin] : now.pins) {
-      if (name.starts_with(pin_prefix_)) next_ = std::min(next_, pin.span.first);
+      if (!name.starts_with(pin_prefix_)) continue;
+      next_ = std::min(next_, pin.span.first);
+      held_to = std::max(held_to, pin.span.end);
     }
-    if (next_ != kForever) return fmt::print(stderr, "it goes on from round {}\n", next_);
+    if (next_ != kForever) {
+      if (held_to < end_) hold_from(held_to);
+      return fmt::print(stderr, "it goes on from round {}\n", next_);
+    }
     for (int tries = 1;; ++tries, now = status()) {
       next_ = from.value_or(first_whole_round(now));
       if (next_ >= end_) throw BadInput(fmt::format("there are no rounds from {} up to {}", next_, end_));
       try {
-        session_.ask({.verb = Verb::pin, .run = run_id(), .name = pin_at(next_), .span = {next_, end_}});
+        hold_from(next_);
         break;
       } catch (const BadInput&) {  // Trimming may have overtaken it.
         if (from || tries == 3) throw;
@@ -126,10 +163,11 @@ class Follower {
     if (next_ >= end_ || (has_ended && span.empty())) return finish(now);
     if (span.end < due && !has_ended) return session_.run_for(kLookPeriod);
     const fs::path path = options_.folder / fmt::format("{}-{:015}-{:015}", now.name, span.first, span.end);
+    if (has_lost_its_manifest(path) || (is_written(path) && !is_whole(path))) fs::remove_all(path);
     if (!is_written(path)) write(path, span);
     hand_over(path);
     next_ = span.end;
-    if (next_ < end_) session_.ask({.verb = Verb::pin, .run = run_id(), .name = pin_at(next_), .span = {next_, end_}});
+    if (next_ < end_) hold_from(next_);
     unpin_all_but(next_);
   }
 

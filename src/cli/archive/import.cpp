@@ -9,9 +9,30 @@ namespace {
 
 struct Options {
   ArchiveOptions archive;
+  std::vector<std::string> more;
   ClusterOptions cluster;
   std::optional<std::uint32_t> machines;
 };
+
+AnyCluster::Start start_for(const Options& options) {
+  return {options.machines.value_or(3), options.machines.value_or(2)};
+}
+
+int import_spans(const Options& options, const ArchiveRun& run) {
+  std::vector<std::string> folders{options.archive.folder};
+  folders.insert(folders.end(), options.more.begin(), options.more.end());
+  std::optional<AnyCluster> cluster;
+  const auto session = [&]() -> ClientSession& {
+    ClientSession& ready = cluster.emplace(options.cluster, start_for(options)).ready_session();
+    cluster->let_trim();
+    return ready;
+  };
+  const Status status = import_recording(options.archive, folders, options.cluster, session, run);
+  if (cluster && cluster->was_stopped()) save_last_status(options.cluster.dir, status);
+  fmt::print(stderr, "run {} has rounds {} up to {}; name it with --run or --feeds-of\n", run.name,
+             status.options.first_round(), status.options.rounds);
+  return 0;
+}
 
 // An archive has only the hashes of its outputs, so they are computed again, with the checkpoints that a run keeps.
 int import_archive(const Options& options) {
@@ -19,7 +40,8 @@ int import_archive(const Options& options) {
   const std::string& name = options.cluster.run.name;
   const ArchiveRun run{name.empty() ? open.archive.manifest().name : name,
                        std::stoull(open.archive.sha256().substr(0, 16), nullptr, 16), options.machines.value_or(2)};
-  AnyCluster cluster(options.cluster, {options.machines.value_or(3), run.machines});
+  if (!open.can_be_run() || !options.more.empty()) return import_spans(options, run);
+  AnyCluster cluster(options.cluster, start_for(options));
   ClientSession& session = cluster.ready_session();
   cluster.let_trim();
   const auto [status, verdict] = run_archive(open, options.cluster, session, run);
@@ -40,6 +62,8 @@ int import_archive(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->archive.add_folder_to(app);
+  options->archive.takes_recording = true;
+  app.add_option("more", options->more, "Further spans of the same recording, which make one run");
   options->cluster.add_to(app);
   app.remove_option(app.get_option("--run"));
   app.add_option("--name,--run", options->cluster.run.name, "Its name there (default: the one that it had)")

@@ -4,6 +4,7 @@
 #include "cli/archive/rerun_on_cluster.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cli/common/orders_flag.hpp"
 #include "cli/common/watch_run.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
@@ -16,6 +17,7 @@ struct Options {
   ClusterOptions cluster;
   std::optional<std::uint32_t> machines;
   std::string name;
+  std::string orders;
 };
 
 // For a cluster whose outputs nobody asked to keep.
@@ -75,10 +77,13 @@ Action define(CLI::App& app) {
   app.add_option("--machines", options->machines, "How many machines to play (default: 3), or agents to wait for")
       ->check(CLI::Range(2, 10'000));
   app.add_option("--name", options->name, "The new run that saves the outputs")->type_name("NEW");
+  OrdersFlag::add_to(app, options->orders, "folder");
   app.footer("For an archive, it starts a cluster here unless there is --etcd, and at the end compares the outputs.");
   return [options] {
     if (!options->archive.folder.empty()) return replay_and_compare(*options);
-    return replay_on_cluster(ClusterRerun{.cluster = options->cluster, .name = options->name}.with(options->archive));
+    ClusterRerun rerun = ClusterRerun{.cluster = options->cluster, .name = options->name}.with(options->archive);
+    rerun.orders = options->orders;
+    return replay_on_cluster(rerun);
   };
 }
 

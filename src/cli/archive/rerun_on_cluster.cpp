@@ -1,6 +1,7 @@
 #include "cli/archive/rerun_on_cluster.hpp"
 
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include <csignal>
 #include <list>
@@ -8,6 +9,7 @@
 #include "cli/common/any_cluster.hpp"
 #include "cli/common/guest_flags.hpp"
 #include "cli/common/handover.hpp"
+#include "cli/common/orders_flag.hpp"
 #include "cli/common/succession.hpp"
 #include "cli/common/watch_run.hpp"
 #include "client/audit_verdict.hpp"
@@ -129,6 +131,16 @@ Graph with_bounds_of(const Graph& other, Graph graph) {
   return graph;
 }
 
+LoadedGraph load_other_graph(const ClusterRerun& options, const Graph& original) {
+  if (options.orders.empty())
+    return options.graph_text.empty() ? load_graph(options.graph) : load_graph(options.graph_text, options.graph);
+  if (!options.graph.empty())
+    return load_graph(OrdersFlag::obey(load_graph(options.graph).graph, options.orders, true), options.graph);
+  // None of the cluster's code is loaded here.
+  if (!original.plugins.empty()) throw BadInput("the run has plugins, so --orders needs its file too, as --graph");
+  return load_graph(OrdersFlag::obey(original, options.orders, true), "the run's graph");
+}
+
 // A run that is to be repeated, and the graph to do that with.
 class Rerunner {
  public:
@@ -141,9 +153,9 @@ class Rerunner {
     wish_ = {audit, from, to, options.at_once};
     wish_.to_end_of_input = options.to_end_of_input;
     bool fits = true;
-    if (!options.graph.empty()) {
-      LoadedGraph loaded =
-          options.graph_text.empty() ? load_graph(options.graph) : load_graph(options.graph_text, options.graph);
+    const bool has_other_graph = !options.graph.empty() || !options.orders.empty();
+    if (has_other_graph) {
+      LoadedGraph loaded = load_other_graph(options, original_.graph);
       const std::optional<RunOptions> begun = options_of(options.name);
       const bool began_new = begun && begun->rerun && begun->stride == 0;  // Or it would have the source's stride.
       fits = differs_only_in_code(began_new ? original_.graph : with_bounds_of(loaded.graph, original_.graph),
@@ -156,7 +168,7 @@ class Rerunner {
     if (graph_.outputs.empty()) {
       throw BadInput("a recording computes nothing; audit its guests, or replay it through a --graph with outputs");
     }
-    if (options.other_code) use_own_code(graph_, options.graph.empty() && session.view().plan().options.rerun);
+    if (options.other_code) use_own_code(graph_, !has_other_graph && session.view().plan().options.rerun);
     other_built_ins_ = options.other_code && !is_own_code(original_.graph.built_in);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);
     // A fallback is part of the code, and other code starts from the run's checkpoint.
@@ -251,6 +263,27 @@ class Rerunner {
   std::vector<const Handover*> handovers_;
 };
 
+struct Outcome {
+  std::string text;
+  bool is_identical = false;
+  std::optional<std::pair<std::string, Round>> difference;  // The first node to differ, and where.
+  std::string grounds;
+};
+
+// Gives the exit code.
+int report(const Outcome& outcome, bool as_json) {
+  nlohmann::ordered_json json{
+      {"identical", outcome.is_identical}, {"node", nullptr}, {"round", nullptr}, {"text", outcome.text}};
+  if (outcome.difference) {
+    json["node"] = outcome.difference->first;
+    json["round"] = outcome.difference->second;
+  }
+  fmt::print("{}", as_json ? json.dump() + "\n" : outcome.text);
+  std::fflush(stdout);
+  fmt::print(stderr, "{}", outcome.grounds);
+  return outcome.is_identical ? 0 : 1;
+}
+
 // The pieces of an audit, which last no longer than this does.
 class Audit {
  public:
@@ -280,16 +313,18 @@ class Audit {
   Rounds span() const { return {requests_.front().options.rerun->span.first, requests_.back().options.rounds}; }
   Verdict verdict(const Graph& graph) const { return verdict_of(graph, span(), pieces_); }
 
-  int report(const Verdict& verdict, bool other_code) const {
+  Outcome outcome(const Verdict& verdict, bool other_code) const {
     const Rerun& first = *pieces_[0].options.rerun;
-    fmt::print("{}\nrounds {} up to {} of run {}, from {}{}{}\n", verdict.headline(), span().first, span().end,
-               first.source_name,
-               first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut()),
-               other_code ? ", with other code for a plugin" : "",
-               first.other_code ? ", with this tidelock's built-in stages" : "");
-    std::fflush(stdout);
-    fmt::print(stderr, "{}", verdict.grounds());
-    return verdict.is_identical() ? 0 : 1;
+    Outcome outcome{.is_identical = verdict.is_identical(), .grounds = verdict.grounds()};
+    if (const std::optional<Discrepancy>& difference = pieces_.back().findings.first)
+      outcome.difference = {pieces_.back().nodes.at(difference->node).name, difference->round};
+    outcome.text = fmt::format(
+        "{}\nrounds {} up to {} of run {}, from {}{}{}\n", verdict.headline(), span().first, span().end,
+        first.source_name,
+        first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut()),
+        other_code ? ", with other code for a plugin" : "",
+        first.other_code ? ", with this tidelock's built-in stages" : "");
+    return outcome;
   }
 
   void withdraw() {
@@ -349,9 +384,9 @@ int audit_on_cluster(const ClusterRerun& options) {
       audit.withdraw();
       verdict = carry_out();
     }
-    code = audit.report(verdict, rerunner.has_other_code());
+    code = report(audit.outcome(verdict, rerunner.has_other_code()), options.json);
   } catch (const HostIsGone& reason) {
-    fmt::print("could not tell: {}\n", reason.what());
+    report({fmt::format("could not tell: {}\n", reason.what())}, options.json);
   } catch (const std::exception&) {
     audit.withdraw();
     throw;

@@ -18,10 +18,12 @@ struct ClusterRerun {
   bool other_code = false;           // This program's built-in stages replace those that the run carries.
   std::string graph_text;            // With this, `graph` is only its name in messages.
   bool to_end_of_input = false;      // See RerunWish.
+  bool json = false;                 // For an audit.
+  std::string orders = {};           // A file of them, for a replay.
 
   // With the options that both forms of the commands have.
   ClusterRerun with(const ArchiveOptions& shared) const {
-    return {cluster, shared.span, shared.plugins, at_once, name, shared.graph, shared.other_code};
+    return {cluster, shared.span, shared.plugins, at_once, name, shared.graph, shared.other_code, {}, false, json};
   }
 };
 

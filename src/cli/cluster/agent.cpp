@@ -77,6 +77,7 @@ int serve(const Options& options) {
   const ClusterKey key = ClusterKey::load(options.key_file);
   if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
   require_descriptors(kLeastDescriptors);
+  grow_descriptor_table();
   check_format_of_machine(options.dir);
   make_private(options.dir);
   allow_plain_peers(options.no_encrypt);
@@ -138,8 +139,9 @@ int serve(const Options& options) {
   const Ticker twins(loop, 5s, [&] {
     const MachineId id = agent.map().find_machine(options.name);
     const Machine* named = id != kNoMachine ? &agent.map().machines[id] : nullptr;
-    ticks_as_a_twin =
-        named != nullptr && named->up && named->incarnation != agent.incarnation() ? ticks_as_a_twin + 1 : 0;
+    const bool is_twin =
+        named != nullptr && named->up && named->incarnation != agent.incarnation() && named->address != address;
+    ticks_as_a_twin = is_twin ? ticks_as_a_twin + 1 : 0;
     if (ticks_as_a_twin == 2)
       spdlog::error("the agent at {} has the name {}, so this one takes no part; give each its own --name",
                     named->address, options.name);

@@ -29,13 +29,16 @@ void change(const KeyFiles& options) {
 Action define(CLI::App& app) {
   app.require_subcommand(1);
   app.footer(
-      "Examples:\n  (umask 077; tidelock key new > key)\n  tidelock key read-only key > astronomers.key\n"
+      "Examples:\n  (umask 077; tidelock key new > key)\n  tidelock key astronomers key > astronomers.key\n"
       "  tidelock key public > observatory.pem");
   const CLI::App* fresh = app.add_subcommand("new", "Prints a key for a new cluster");
   auto file = std::make_shared<std::string>();
   CLI::App* reader =
       app.add_subcommand("read-only", "Prints a key that can read and watch, but not feed, submit or stop");
   reader->add_option("FILE", *file, "The cluster's key")->required();
+  CLI::App* astronomers =
+      app.add_subcommand("astronomers", "Prints a key that can read, pin and dump, but neither delete nor run code");
+  astronomers->add_option("FILE", *file, "The cluster's key")->required();
   auto files = std::make_shared<KeyFiles>();
   CLI::App* changing = app.add_subcommand("change", "Gives a paused cluster another key");
   add_etcd_options(*changing, files->etcd)->required();
@@ -47,6 +50,7 @@ Action define(CLI::App& app) {
   return [=] {
     if (fresh->parsed()) fmt::print("{}", new_key_file());
     if (reader->parsed()) fmt::print("{}", ClusterKey::load(*file).read_only_file());
+    if (astronomers->parsed()) fmt::print("{}", ClusterKey::load(*file).file_for(Rights::astronomer));
     if (changing->parsed()) change(*files);
     if (signing->parsed()) fmt::print("{}", SigningKey::fresh().pem());
     if (open->parsed()) fmt::print("{}", SigningKey::load(*file).public_pem());

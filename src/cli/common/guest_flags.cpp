@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "cli/common/submission.hpp"
 #include "cli/common/succession.hpp"
 #include "client/guest_planner.hpp"
 #include "client/present_round.hpp"
 #include "graph/guest_span.hpp"
-#include "linux/cluster/client_session.hpp"
 #include "log/frame_joiner.hpp"
 #include "log/reader.hpp"
 
@@ -101,6 +101,15 @@ void name_unfed_inputs(const Graph& graph, const RunOptions& options) {
              first_few(names), options.guest->cut());
 }
 
+bool is_same(const InheritedList& one, const InheritedList& other) {
+  return std::tie(one.node, one.parameter, one.values) == std::tie(other.node, other.parameter, other.values);
+}
+
+void withdraw(ClientSession& session, RunId run, Duration timeout) {
+  session.ask({Verb::stop, run}, timeout);
+  session.ask({Verb::remove, run}, timeout);
+}
+
 }  // namespace
 
 Rounds results_of(const Graph& graph, Rounds sampled) {
@@ -179,6 +188,28 @@ void GuestFlags::resolve(const ClusterLocation& cluster, Graph& graph, const std
   options.clock.rate = status.options.clock.rate;
   std::erase_if(options.sources, [&](const auto& source) { return guest.follows(graph.log(source.first).name); });
   name_unfed_inputs(graph, options);
+}
+
+Status GuestFlags::submit(const ClusterLocation& cluster, ClientSession& session, Graph graph, const std::string& name,
+                          const RunOptions& options, Duration timeout) const {
+  if (!options.guest || run_named(session, name_of_run(name, graph)) != 0)
+    return submit_and_await(session, graph, name, options, timeout);
+  for (const Time deadline = session.loop().now() + timeout;;) {
+    const Status status = session.submit(graph, name, options, timeout);
+    std::vector<InheritedList> lists;
+    try {
+      lists = inherit(cluster, after, graph, options);
+    } catch (const std::exception&) {
+      withdraw(session, status.run, timeout);
+      throw;
+    }
+    if (std::ranges::is_permutation(lists, inherited_lists(graph), is_same))
+      return await_start(session, status, deadline);
+    withdraw(session, status.run, timeout);
+    if (session.loop().now() > deadline)
+      throw Failure(fmt::format("run {} keeps getting orders; submit this when they have all been logged", after));
+    set_inherited_lists(graph, lists);
+  }
 }
 
 }  // namespace tidelock::cli

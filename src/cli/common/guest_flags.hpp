@@ -3,6 +3,7 @@
 
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
+#include "linux/cluster/client_session.hpp"
 
 namespace tidelock::cli {
 
@@ -40,6 +41,10 @@ struct GuestFlags {
   void add_to(CLI::App& app);  // After the run's options.
   // Completes the graph and the options of the run of that name. Throws BadInput.
   void resolve(const ClusterLocation& cluster, Graph& graph, const std::string& name, RunOptions& options) const;
+  // As submit_and_await(). If its predecessor has had an order since resolve(), a new guest is deleted again, and
+  // submitted with that. From then on `operate` sees the guest.
+  Status submit(const ClusterLocation& cluster, ClientSession& session, Graph graph, const std::string& name,
+                const RunOptions& options, Duration timeout) const;
 };
 
 }  // namespace tidelock::cli

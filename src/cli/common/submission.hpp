@@ -7,11 +7,8 @@
 namespace tidelock::cli {
 
 // Returns once the graph runs, or has ended. Throws Failure if it fails, or does not start in time.
-inline Status submit_and_await(ClientSession& session, const Graph& graph, const std::string& name,
-                               const RunOptions& options, Duration timeout) {
-  const Time deadline = session.loop().now() + timeout;
+inline Status await_start(ClientSession& session, Status status, Time deadline) {
   Time complain_at = session.loop().now() + 5s;
-  Status status = session.submit(graph, name, options, timeout);
   while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
     if (!status.cannot_go_on.empty()) throw BadInput(status.cannot_go_on);
     const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
@@ -26,6 +23,12 @@ inline Status submit_and_await(ClientSession& session, const Graph& graph, const
   if (status.state == RunState::failed_but_logging) throw Failure(status.failure + "; " + describe_logging(status));
   if (status.state == RunState::failed) throw Failure(status.failure);
   return status;
+}
+
+inline Status submit_and_await(ClientSession& session, const Graph& graph, const std::string& name,
+                               const RunOptions& options, Duration timeout) {
+  const Time deadline = session.loop().now() + timeout;
+  return await_start(session, session.submit(graph, name, options, timeout), deadline);
 }
 
 }  // namespace tidelock::cli

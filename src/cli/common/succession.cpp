@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/stage_state_at.hpp"
 #include "cli/common/handover.hpp"
 #include "linux/cluster/cluster_reader.hpp"
 #include "linux/cluster/saved_observation.hpp"
@@ -41,6 +42,7 @@ class Predecessor {
   bool counts_rounds_as(const Guest& next) const {
     const std::optional<Guest>& own = status_.options.guest;
     if ((own ? own->host : status_.run) == next.host) return true;
+    if (own && own->start) return own->start == next.start && own->rate == next.rate;
     return next.start && start_time_of(graph_) == next.start && graph_.rate == next.rate;
   }
 
@@ -105,13 +107,7 @@ OrdersSoFar orders_so_far(const ClusterLocation& cluster, const std::string& nam
 std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const Status& status, NodeId node,
                                Round cut) {
   if (cut == status.kept.blank) return std::nullopt;
-  const std::vector<Snapshot> snapshots = served_observation(session)->snapshots(cut, {node});
-  if (snapshots.empty()) throw BadInput(fmt::format("no disk has the checkpoint at round {} any more", cut));
-  const CutShape shape = cut_shape(graph);
-  std::size_t held_bytes = 0;
-  for (const LinkId link : graph.nodes[node].links)
-    held_bytes += std::size_t{shape.frames_held(graph.links[link])} * graph.links[link].frame_bytes;
-  return snapshots[0].bytes.slice(held_bytes);
+  return archive::stage_state_at(*served_observation(session), graph, node, cut);
 }
 
 std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::string& after, const Graph& graph,
@@ -126,7 +122,6 @@ std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::st
   std::vector<InheritedList> lists;
   for (const Handover* handover : Handover::all()) {
     const std::vector<std::int64_t> orders = predecessor.orders(*handover);
-    if (orders.empty()) continue;
     std::ranges::move(handover->inherit(predecessor.graph(), orders, options.guest->begins(), graph),
                       std::back_inserter(lists));
   }
@@ -134,7 +129,6 @@ std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::st
 }
 
 std::string successor_of(ClientSession& session, const Plan& plan, Duration timeout) {
-  if (!plan.options.guest) return {};
   const auto [id, own] = std::pair(plan.run, plan.options);  // The plan may change while the cluster is asked.
   for (const Status& run : statuses_of(session, true, timeout)) {
     if (run.options.guest && run.options.guest->after == id) return run.name;

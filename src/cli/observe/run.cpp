@@ -54,7 +54,7 @@ void go_on_logging(ClientSession& session, Status& status) {
 
 int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
-  const RunOptions run = options.run.resolve(graph);
+  RunOptions run = options.run.resolve(graph, std::nullopt);
   require_room(graph, run.machines);
   ProcessorFlag().warn(graph, built_in_stages(), run.clock.rate);
   remember_code(graph);
@@ -71,11 +71,18 @@ int run(const Options& options) {
   try {
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
-    const Request request = session.emplace(cluster.access(), &loop).prepare(graph, options.run.name, run, 300s);
+    Request request = session.emplace(cluster.access(), &loop).prepare(graph, options.run.name, run, 300s);
+    const auto keep_own_options = [&] {
+      request.options = run = options.run.resolve(graph, session->options_of(request.name, 300s));
+    };
+    if (session->view().cluster().phase == Phase::normal) keep_own_options();
     session->apply_before_agents(request, [&] { note_resumption(options.dir, request.name); });
     cluster.start_agents();
-    if (session->recover(run.machines, 300s))
+    if (session->recover(run.machines, 300s)) {
       fmt::print(stderr, "etcd's records have been rebuilt from the machines' folders\n");
+      keep_own_options();
+    }
+    options.run.warn(graph, run);
     status = session->submit(graph, request, 300s);
     cluster.let_trim();  // After a recovery, the run has gone on under its old retention until now.
     fmt::print(stderr, "watch it at {}\n", cluster.page_url());

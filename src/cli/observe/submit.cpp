@@ -4,8 +4,8 @@
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/guest_flags.hpp"
 #include "cli/common/handover.hpp"
+#include "cli/common/orders_flag.hpp"
 #include "cli/common/run_flags.hpp"
-#include "cli/common/submission.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/slow_nodes.hpp"
 #include "linux/cluster/client_session.hpp"
@@ -18,6 +18,7 @@ namespace {
 struct Options {
   std::string graph;
   std::string like;
+  std::string orders;
   ClusterOptions cluster;
   RunFlags run;
   GuestFlags guest;
@@ -28,11 +29,11 @@ struct Options {
 void add_host_and_span(const Options& options, Graph& graph, const std::string& name, RunOptions& run) {
   const double rate = run.clock.rate;
   options.guest.resolve(options.cluster, graph, name_of_run(name, graph), run);
-  if (!options.run.rate.empty() && run.clock.rate != rate)
+  if (options.run.wishes.rate && run.clock.rate != rate)
     fmt::print(stderr, "it keeps to the schedule of run {}, and not to --rate\n", options.guest.host);
 }
 
-// With the very code that it ran, and whichever of its options are not given anew.
+// With the very code that it ran. Options that are not given anew are that run's too, unless the copy is resumed.
 std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::string& name) {
   ClusterLocation location = options.cluster;
   location.run = {options.like};
@@ -54,25 +55,23 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options, const std::stri
                options.like);
   }
   const auto amend = [&](RunOptions& run) {
-    if (options.run.rate.empty())
-      std::tie(run.clock.rate, run.clock.latency_ms) = std::tie(old.clock.rate, old.clock.latency_ms);
-    if (run.retain == kForever) run.retain = old.retain;
-    if (run.stride == 0) run.stride = old.stride;
-    if (!run.bridge_s) run.bridge_s = old.bridge_s;
     if (!run.synthetic) run.synthetic = old.synthetic;
     run.sources = session.view().plan().options.sources;
-    run.fixed_heads |= old.fixed_heads;
     add_host_and_span(options, graph, name, run);
   };
-  const RunOptions amended = options.run.resolve(graph, amend);
+  const auto own = session.options_of(name, from_seconds(options.wait_s));
+  const RunOptions amended = options.run.resolve(graph, own.value_or(old), amend);
   return {graph, amended};
 }
 
-std::pair<Graph, RunOptions> graph_from_file(const Options& options, const std::string& name) {
+std::pair<Graph, RunOptions> graph_from_file(const Options& options, const std::string& name,
+                                             const std::function<ClientSession&()>& session) {
   Graph graph = load_graph(options.graph).graph;
+  if (!options.orders.empty()) graph = load_graph(OrdersFlag::obey(graph, options.orders, false), options.graph).graph;
   remember_code(graph);  // Unlike that of --like, it has not come from the cluster.
+  const auto own = session().options_of(name_of_run(name, graph), from_seconds(options.wait_s));
   const RunOptions amended =
-      options.run.resolve(graph, [&](RunOptions& run) { add_host_and_span(options, graph, name, run); });
+      options.run.resolve(graph, own, [&](RunOptions& run) { add_host_and_span(options, graph, name, run); });
   return {graph, amended};
 }
 
@@ -92,9 +91,18 @@ int submit(const Options& options) {
   if (!options.cluster.run.name.empty() && options.cluster.run.name != name)
     throw BadInput("--name and --run name different runs; give only one of them");
   if (options.graph.empty() && options.like.empty()) throw BadInput("give a graph file, or --like RUN");
-  const auto [graph, run] = options.like.empty() ? graph_from_file(options, name) : copy_of_run(options, name);
-  ClientSession session(options.cluster.resolve());
-  const Status status = submit_and_await(session, graph, name, run, from_seconds(options.wait_s));
+  if (const std::string& after = options.guest.after; !options.orders.empty() && !after.empty() && after != "none") {
+    throw BadInput(
+        fmt::format("--orders cannot go with --after {0}, whose orders would replace the file's; add what you need of "
+                    "`tidelock orders --run {0}` to the file and give --after none, or give the file to `operate`",
+                    after));
+  }
+  std::optional<ClientSession> opened;  // Only once the graph has been found sound.
+  const auto session = [&]() -> ClientSession& { return opened ? *opened : opened.emplace(options.cluster.resolve()); };
+  const auto [graph, run] = options.like.empty() ? graph_from_file(options, name, session) : copy_of_run(options, name);
+  options.run.warn(graph, run);
+  const Status status =
+      options.guest.submit(options.cluster, session(), graph, name, run, from_seconds(options.wait_s));
   warn_if_too_slow(graph, status);
   if (options.json) fmt::print("{}\n", to_json(status));
   return 0;
@@ -106,10 +114,11 @@ Action define(CLI::App& app) {
   options->cluster.add_to(app);
   options->run.add_to(app);
   options->guest.add_to(app);
-  app.add_option("--like", options->like, "Instead of a file: the graph, rate and retention of this run")
+  app.add_option("--like", options->like, "Instead of a file: the graph and the options of this run")
       ->type_name("RUN")
       ->excludes(graph)
       ->needs("--name");
+  OrdersFlag::add_to(app, options->orders, "--like");
   app.add_option("--machines", options->run.options.machines, "How many agents to wait for")
       ->check(CLI::Range(2, 1 << 20));
   app.add_option("--wait", options->wait_s, "How many seconds to wait for them")->capture_default_str();

@@ -3,6 +3,7 @@
 #include <bit>
 #include <set>
 
+#include "clock/periods.hpp"
 #include "cluster/cut_load.hpp"
 #include "coordinator/checkpoints/mending_starts.hpp"
 
@@ -23,6 +24,13 @@ constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 constexpr Duration kStallPatience = 2s;
 constexpr Duration kTrimPatience = 5s;  // Until a trim that is due has freed its room.
+
+// A disk may have room for only one checkpoint beside the safe one. If a change of coordinator or a crash has left each
+// with a different one unfinished, none could be completed. So while one is pressing the others go, even from disks.
+// Until no report has them, they must not count: a report that is under way could make one seem safe.
+bool is_abandoned(const CutDirective& directive, Round cut) {
+  return directive.is_pressing && std::ranges::count(directive.thinned, cut) > 0;
+}
 
 bool is_same(const StoredCut& one, const StoredCut& other) {
   return one.cut == other.cut && one.durable == other.durable && one.nodes == other.nodes;
@@ -102,7 +110,6 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
     part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;
     part.directive.period = part.directive.take = 0;
-    part.directive.thinned.clear();
     if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
       if (plan.ended()) part.directive.keep_from = kForever;
       if (start.restoring && !plan.ended()) order(part, start.cut, Medium::memory, plan, reports);
@@ -120,7 +127,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     part.directive.period = schedule.period();
     part.directive.most_pending = schedule.most_pending();
     go_back_for_a_cut(part, start, plan, reports, progress);
-    if (reports.all_in()) thin(part, start, front);
+    if (reports.all_in() && !part.directive.is_pressing) thin(part, start, front);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, front + schedule.rounds_in(4 * schedule.interval()));
@@ -317,7 +324,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
     return are_enough(node.second, std::not_fn(&Copy::lent), in_memory_);
   };
   for (const auto& [cut, copies] : part.cuts) {
-    if (copies.size() < part.nodes.size()) continue;
+    if (copies.size() < part.nodes.size() || is_abandoned(part.directive, cut)) continue;
     part.whole = cut;
     if (!is_allowed(cut)) continue;
     part.starts.push_back(cut);
@@ -390,7 +397,22 @@ void CutKeeper::make_way_for_logs(Part& part, const Plan& plan, const RunReports
   }
   if (ends == 0 || ends != part.cramped.first) part.cramped = {ends, loop_.now()};
   const bool is_stuck = loop_.now() - part.cramped.second >= kTrimPatience;
-  part.directive.is_pressing = is_stuck && spare == 0;
+  CutDirective& directive = part.directive;
+  const bool is_pressing = is_stuck && spare == 0;
+  const bool makes_way = is_pressing && directive.saving > part.safe && !plan.unproven;
+  const auto is_on_a_disk = [](const auto& node) { return std::ranges::any_of(node.second, &Copy::durable); };
+  const auto is_vouched_for = [&](LogId log) { return plan.can_vouch(plan.logs[log].tail.ensemble); };
+  std::vector<Round> abandoned;
+  for (const auto& [cut, copies] : part.cuts) {
+    if (part.safe == 0 || cut <= part.safe || cut == directive.saving ||
+        std::ranges::count(directive.retained, cut) > 0)
+      continue;
+    // The latest may be all that shows how far a log had got: see logs/evidence.hpp.
+    const bool can_go = makes_way && (cut < directive.saving || std::ranges::all_of(part.logs, is_vouched_for));
+    if (is_abandoned(directive, cut) || (can_go && std::ranges::any_of(copies, is_on_a_disk))) abandoned.push_back(cut);
+  }
+  directive.is_pressing = is_pressing || !abandoned.empty();
+  directive.thinned = std::move(abandoned);
   if (!is_stuck || spare == 0) return;
   part.given_up.insert(spare);
   part.cramped.second = loop_.now();
@@ -442,8 +464,30 @@ void CutKeeper::choose_saving(Part& part, const Plan& plan, const RunReports& re
   part.save_at = loop_.now() + part.save_period;
 }
 
+// From any later cut, the oldest rounds that the part's outputs keep cannot be made. kForever if it has no output.
+Round CutKeeper::last_start_for_outputs(const Part& part, const Plan& plan) const {
+  Round last = kForever;
+  for (const LogId log : part.logs) {
+    const Round first = plan.logs[log].trimmed;
+    const Round lead = are_records_sparse(plan) ? shape_.offset[graph_->log(log).node] : shape_.depth();
+    if (!graph_->is_feed(log)) last = std::min(last, first - std::min(first, lead));
+  }
+  return last;
+}
+
+Round CutKeeper::start_of_outputs(PartId id, const Plan& plan) const {
+  const Round last = last_start_for_outputs(parts_[id], plan);
+  if (last == kForever) return kForever;
+  if (!are_records_sparse(plan)) return last / plan.stride * plan.stride;
+  if (parts_[id].safe <= last) return parts_[id].safe;
+  const std::vector<Round>& retained = parts_[id].directive.retained;
+  const auto later = std::ranges::upper_bound(retained, last);
+  return later == retained.begin() ? 0 : *std::prev(later);
+}
+
 // A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
 // older ones stay, spread over what is retained. Those in the plan stay even while some of their snapshots are away.
+// Where no record does so, the first of them comes before all the output that is kept.
 void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const {
   std::vector<Round>& retained = part.directive.retained;
   if (!plan.options.is_original()) return void(retained = recorded);  // It trims nothing, and keeps its first.
@@ -451,13 +495,21 @@ void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<
   Round next = 0;
   for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
   if (plan.options.retain == kForever && next == 0) return;
-  const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
+  const Round last_start = are_records_sparse(plan) ? last_start_for_outputs(part, plan) : kForever;
+  const Round spacing = (plan.options.retain + (last_start < kForever ? shape_.depth() : 0)) / kRetainedPerWindow + 1;
   std::set<Round> candidates(recorded.begin(), recorded.end());
   for (const auto& [cut, copies] : part.cuts) {
     if (cut <= part.safe && copies.size() == part.nodes.size()) candidates.insert(cut);
   }
+  const auto has_input = [&](Round cut) { return logs_allow(part, plan, cut, [](LogId) { return kForever; }); };
+  if (last_start < kForever) {
+    next = last_start;
+    for (const Round cut : candidates) {
+      if (cut <= last_start && has_input(cut) && !part.given_up.contains(cut)) next = cut;
+    }
+  }
   for (const Round cut : candidates) {
-    if (cut < next) continue;
+    if (cut < next || !has_input(cut)) continue;
     retained.push_back(cut);
     next = cut + spacing;
   }
@@ -486,8 +538,10 @@ Round CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress)
   CutLoad load(*graph_, plan);
   for (const NodeId node : part.nodes) load.add(node);
   part.bytes = load.bytes();
-  part.save_period = std::max(kShortestSavePeriod, from_seconds(static_cast<double>(load.bytes()) / kSavedBytesPerS));
-  part.schedule.expect(plan.expected_rate(*graph_), 3 * plan.report_period(), load.bytes());
+  part.save_period = std::max(period_within(plan.clock(), 4, kShortestSavePeriod),
+                              from_seconds(static_cast<double>(load.bytes()) / kSavedBytesPerS));
+  const Duration unnoticed = period_within(plan.clock(), 8, kShortestPeriod);  // As the length of a rewind.
+  part.schedule.expect(plan.expected_rate(*graph_), std::max(3 * plan.report_period(), unnoticed), load.bytes());
   all_heard ? part.schedule.note(loop_.now(), reading, plan.options.clock.rate) : part.schedule.lose_track();
   return reading.front;
 }

@@ -48,6 +48,10 @@ class CutKeeper {
   Duration time_to_save(PartId part) const { return parts_[part].save_period; }
   // The safe cut, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
+  // Then retained checkpoints stand in for them.
+  bool are_records_sparse(const Plan& plan) const { return plan.stride + shape_.depth() > plan.options.retain; }
+  // The last kept cut from which all that the part's outputs keep can be made again. kForever if it has no output.
+  Round start_of_outputs(PartId part, const Plan& plan) const;
   // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.
   std::vector<Round> first(const Plan& plan) const;
   const std::vector<NodeId>& nodes_of(PartId part) const { return parts_[part].nodes; }
@@ -137,6 +141,7 @@ class CutKeeper {
   static bool lacks_room(const Part& part, const Plan& plan, const RunReports& reports);
   void make_way_for_logs(Part& part, const Plan& plan, const RunReports& reports, const Progress& progress) const;
   void choose_saving(Part& part, const Plan& plan, const RunReports& reports) const;
+  Round last_start_for_outputs(const Part& part, const Plan& plan) const;
   void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const;
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);

@@ -18,6 +18,10 @@ std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const P
   return cut && first_to_lack(plan, {*cut, span.end}, true) == nullptr ? cut : std::nullopt;
 }
 
+std::ptrdiff_t own_pins(const Plan& plan) {
+  return std::ranges::count_if(plan.pins, [](const auto& each) { return !each.second.owner; });
+}
+
 }  // namespace
 
 std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallback, Position position, Plan& plan) {
@@ -37,8 +41,7 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallb
     }
     return fmt::format("run {} already has a pin named {}, on other rounds", plan.name, request.name);
   }
-  if (std::ranges::count_if(plan.pins, [](const auto& each) { return !each.second.owner; }) >= kMostPins)
-    return fmt::format("a run has at most {} pins", kMostPins);
+  if (own_pins(plan) >= kMostPins) return fmt::format("a run has at most {} pins", kMostPins);
   if (const LogLayout* log = first_to_lack(plan, span, false))
     return fmt::format("{} starts at round {}: earlier rounds were trimmed", log->title(), log->trimmed);
 
@@ -48,6 +51,12 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallb
   plan.pins[request.name] = {
       span, kept.held(first, span.end), cut, request.leased, {}, plan.stamp_at(position), Pin::Input::held};
   return {};
+}
+
+std::string why_no_room_for_astronomers(const Request& request, const Plan& plan) {
+  if (request.verb != Verb::pin || plan.pins.contains(request.name) || own_pins(plan) < kMostPins / 2) return {};
+  return fmt::format("this key may pin only while run {} has fewer than {} pins; ask an operator to unpin some",
+                     plan.name, kMostPins / 2);
 }
 
 void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing) {

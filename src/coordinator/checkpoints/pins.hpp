@@ -9,6 +9,9 @@ namespace tidelock {
 // If no record comes before the span, it holds the rounds from `fallback` on (RunSteering::fallback_for).
 std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallback, Position position, Plan& plan);
 
+// The astronomers' key cannot unpin, so it must leave the others half of a run's pins. Returns why not, or nothing.
+std::string why_no_room_for_astronomers(const Request& request, const Plan& plan);
+
 // A pin holds on to a checkpoint that there is, and not to one that should come. It moves up to a nearer one once that
 // is on enough disks, which matters for rounds that were still to come, and back if its own is on no disk at all.
 void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing);

@@ -46,18 +46,6 @@ Round Trimmer::heard_by_writer(const Plan& plan, const RunReports& reports, LogI
   return std::max(heard, committed - std::min<Round>(committed, kLogWindowBytes / plan.logs[feed].frame_bytes + 1));
 }
 
-// The last kept checkpoint from which all that the part's outputs keep can be made again. kForever if it has no output,
-// or if those checkpoints are so far apart that the input for that would be over twice the retention.
-Round Trimmer::start_of_outputs(const Plan& plan, PartId part) const {
-  Round first = kForever;
-  for (LogId log = graph_.feeds.size(); log < plan.logs.size(); ++log) {
-    if (cuts_.shape().part[graph_.log(log).node] == part) first = std::min(first, plan.logs[log].trimmed);
-  }
-  const Round depth = cuts_.shape().depth();
-  if (first == kForever || plan.stride + depth > plan.options.retain) return kForever;
-  return (first - std::min(first, depth)) / plan.stride * plan.stride;
-}
-
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says. So does input
 // that its node has yet to read, or that its writer may yet resend, to be compared. New input comes before what only a
 // graph that has failed would read, and before a second chance for old output.
@@ -69,7 +57,7 @@ Round Trimmer::unwanted_input(const Plan& plan, const RunReports& reports, LogId
       std::min(committed - std::min(committed, plan.options.retain), heard_by_writer(plan, reports, feed));
   if (plan.failed() && old > reached_by(node, plan, progress_)) return old;
   const Round read = std::min({old, round_now(plan, node), cuts_.needed_from(part)});
-  return is_out_of_room ? read : std::min(read, start_of_outputs(plan, part));
+  return is_out_of_room ? read : std::min(read, cuts_.start_of_outputs(part, plan));
 }
 
 bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, bool is_out_of_room, Time now) {
@@ -85,9 +73,11 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, 
     if (plan.logs[log].borrowed || plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
     const PartId part = cuts_.shape().part[graph_.log(log).node];
     const Round committed = progress_.committed(log);
-    const Round unwanted =
-        graph_.is_feed(log) ? unwanted_input(plan, reports, log, is_out_of_room)
-                            : std::min(committed - std::min(committed, plan.options.retain), cuts_.needed_from(part));
+    // Output before the cut's own would hold input back to an earlier one, though nobody has asked for it.
+    const Round cut = cuts_.needed_from(part);
+    const Round needed = cuts_.are_records_sparse(plan) ? cuts_.shape().round_at(graph_.log(log).node, cut) : cut;
+    const Round unwanted = graph_.is_feed(log) ? unwanted_input(plan, reports, log, is_out_of_room)
+                                               : std::min(committed - std::min(committed, plan.options.retain), needed);
     if (unwanted > plan.logs[log].trimmed) {
       any = true;
       plan.logs[log].trimmed_under = plan.options.retain;

@@ -18,7 +18,6 @@ class Trimmer {
 
  private:
   Round round_now(const Plan& plan, NodeId node) const;
-  Round start_of_outputs(const Plan& plan, PartId part) const;
   Round unwanted_input(const Plan& plan, const RunReports& reports, LogId feed, bool is_out_of_room);
   Round heard_by_writer(const Plan& plan, const RunReports& reports, LogId feed);
 

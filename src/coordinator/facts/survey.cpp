@@ -20,7 +20,8 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   // Machines that are away do not make fewer copies enough for what cannot be made again.
   const bool is_irreplaceable = plan.logs[log].is_irreplaceable();
   const std::size_t in_service = reports.in_service();
-  if (is_irreplaceable && code.is_mirror() && in_service >= Code::kLeastCoded && segment.rounds.end < kForever) ++most;
+  const bool takes_a_fourth = segment.rounds.end < kForever || code.w > Code::kMirrors;
+  if (is_irreplaceable && code.is_mirror() && in_service >= Code::kLeastCoded && takes_a_fourth) ++most;
   wanted = std::clamp(reports.workers(), Code::least_machines(is_irreplaceable, in_service), most);
   const Seats& seats = reports.roomy_seats();
   const bool is_too_wide = !wants_wholes && seats.width(is_irreplaceable, in_service) < wanted;

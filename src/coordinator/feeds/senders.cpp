@@ -56,12 +56,26 @@ Senders::Inputs Senders::inputs(const Plan& plan, const RunReports& reports,
     for (const auto& [host, seen] : seen_[feed]) {
       if (!sound.contains(host) || loop_.now() - seen.last > kLasting) continue;
       const MachineId idlest = std::ranges::min(sound.at(host), {}, [&](MachineId id) { return feeds_on[id]; });
-      if (feeds_on[idlest] >= fair_share) continue;
+      if (feeds_on[idlest] >= fair_share || reports.is_slower(idlest, placement[graph_.log(feed).node])) continue;
       ++feeds_on[inputs[graph_.log(feed).node] = idlest];
       break;
     }
   }
   return inputs;
+}
+
+Senders::Inputs Senders::machines(const Plan& plan) const {
+  std::map<HostId, MachineId> on_host;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) on_host[plan.machines[id].host] = id;
+  Inputs senders;
+  for (LogId feed = 0; feed < seen_.size(); ++feed) {
+    const NodeId node = graph_.log(feed).node;
+    for (const auto& [host, seen] : seen_[feed]) {
+      if (on_host.contains(host)) senders[node] = on_host.at(host);
+    }
+    if (seen_[feed].contains(plan.machines[plan.placement[node]].host)) senders[node] = plan.placement[node];
+  }
+  return senders;
 }
 
 // The graph cannot go on while a feed lacks its sender, so it costs nothing to wait for the rest.

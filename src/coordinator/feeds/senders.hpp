@@ -17,6 +17,8 @@ class Senders {
   bool is_time_to_draw(const Plan& plan, const RunReports& reports);
   // Where the input nodes belong that have a sender in the cluster or a source, if they are now where `placement` says.
   Inputs inputs(const Plan& plan, const RunReports& reports, std::span<const MachineId> placement) const;
+  // By input node: the machine of its sender, if that is in the cluster and was not started by it.
+  Inputs machines(const Plan& plan) const;
 
  private:
   struct Seen {

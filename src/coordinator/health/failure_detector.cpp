@@ -423,7 +423,9 @@ bool FailureDetector::most_are_far(const ClusterRecord& cluster) const {
     ++others;
     far += member.far_since && member.heard_at - *member.far_since >= kTimeToBeFar ? 1 : 0;
   }
-  return far >= 2 && 2 * far > others;
+  // Full networks are as far from any other coordinator. At any one moment only some of them are seen to be full.
+  const auto full = std::ranges::count_if(speeds_, &Speed::network_is_full);
+  return far >= 2 && 2 * far > others && (full < 3 || 5 * full < far);
 }
 
 // An address leads to one agent at most, so it stays with the machine that has it. If that is the wrong one, its peers

@@ -41,6 +41,31 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
   return false;
 }
 
+// Few of the pairs that are cut off are known, so two that have no complaint of each other may yet be on opposite
+// sides. Those that have lost the same machine are likely on one side, and go next, unless they are likelier to be the
+// cause.
+std::vector<MachineId> side_by_side(std::vector<MachineId> order,
+                                    const std::map<MachineId, std::vector<MachineId>>& peers_of) {
+  std::set<MachineId> gone;
+  std::set<MachineId> allies;
+  const auto is_likely_cause = [&](MachineId id) {
+    return std::ranges::any_of(peers_of.at(id), [&](MachineId peer) {
+      return !gone.contains(peer) && peers_of.at(id).size() > 2 * peers_of.at(peer).size();
+    });
+  };
+  for (auto next = order.begin(); next != order.end(); ++next) {
+    auto best = std::find_if(next, order.end(), [&](MachineId id) {
+      return allies.contains(id) && !gone.contains(id) && !is_likely_cause(id);
+    });
+    if (best != order.end()) std::rotate(next, best, std::next(best));
+    if (gone.contains(*next)) continue;
+    for (const MachineId peer : peers_of.at(*next)) {
+      if (gone.insert(peer).second) allies.insert(peers_of.at(peer).begin(), peers_of.at(peer).end());
+    }
+  }
+  return order;
+}
+
 }  // namespace
 
 void Partitions::gather(const ClusterRecord& cluster, const Roll& roll, Time now) {
@@ -118,6 +143,7 @@ void Partitions::update(const ClusterMap& map, Roll& roll, Time now) {
   std::vector<MachineId> order;
   order.reserve(ranking.size());
   for (const auto& [value, id] : ranking) order.push_back(id);
+  order = side_by_side(std::move(order), peers_of);
   favour_a_fit_side(order, map, roll, now);
 
   // The worthiest stays, and all that it cannot reach go. So none goes for the sake of one that goes too, and of two

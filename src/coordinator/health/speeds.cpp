@@ -12,11 +12,11 @@ constexpr double kFastest = 1.6;  // Of the usual speed. No machine stays faster
 bool is_limit(const Delivery& delivery) { return !delivery.is_floor && delivery.limit > 0; }
 bool is_full(const Delivery& delivery) { return is_limit(delivery) && delivery.used >= kFull * delivery.limit; }
 
-// A network is as fast one way as the other, until it shows otherwise.
+// A network is as fast one way as the other, unless it is showing otherwise. What it once did may be long out of date.
 double one_way(const Delivery& way, const Delivery& other) {
-  if (is_limit(way)) return way.limit;
-  if (is_limit(other)) return std::max(other.limit, way.limit);
-  return kBeyondAFloor * std::max(way.limit, other.limit);
+  if (!is_limit(other)) return is_limit(way) ? way.limit : kBeyondAFloor * std::max(way.limit, other.limit);
+  const double believed = std::max(other.limit, kBeyondAFloor * way.used);
+  return is_limit(way) ? std::min(way.limit, believed) : believed;
 }
 
 std::string_view host_of(const Machine& machine) {

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "cluster/twins.hpp"
 #include "log/coverage.hpp"
 
 namespace tidelock {
@@ -286,7 +287,9 @@ bool may_have_had_other_input(const Plan& plan) {
   const auto has_such_an_end = [&](const LogLayout& log) {
     return std::ranges::any_of(log.epoch_ends, leaves_input_out);
   };
-  return plan.forked_from != 0 || !plan.as_host.rivals.empty() || std::ranges::any_of(plan.logs, has_such_an_end);
+  const auto has_own_input = [](const auto& fork) { return !is_twin(fork.second); };
+  return plan.forked_from != 0 || std::ranges::any_of(plan.as_host.rivals, has_own_input) ||
+         std::ranges::any_of(plan.logs, has_such_an_end);
 }
 
 Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {

@@ -81,7 +81,7 @@ Account& Ensembles::account() {
   return *account_;
 }
 
-Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, MachineId laggard) {
+Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, std::span<const MachineId> leaving) {
   for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
   Ensemble ensemble{.code = code_for(log, seats_for(log))};
@@ -89,7 +89,7 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, MachineId lag
   wished.insert(wished.begin(), beside);
   std::set<MachineId> avoided;
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    if (id == laggard || reports_.is_missed(id)) avoided.insert(id);
+    if (std::ranges::count(leaving, id) > 0 || reports_.is_missed(id)) avoided.insert(id);
   }
   if (!avoided.empty()) {
     const Seats others(reports_.racks(), [&](MachineId id) { return !avoided.contains(id) && may_follow(log, id); });

@@ -20,8 +20,8 @@ class Ensembles {
   Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
-  // A `laggard` is left out if another can take its place.
-  Ensemble choose(const LogLayout& log, MachineId beside, MachineId laggard = kNoMachine);
+  // Those that are `leaving` are left out if others can take their places.
+  Ensemble choose(const LogLayout& log, MachineId beside, std::span<const MachineId> leaving = {});
   // Whether the tail has to stop, because too few members can go on or the head should move. `head` is the head's last
   // word, if any.
   bool needs_seal(const LogLayout& log, MachineId beside, const Holding* head) const;

@@ -87,6 +87,15 @@ void LogSteering::renew(LogId log) {
     name_successor(log, kNoMachine);
 }
 
+void LogSteering::replace(LogId log, std::span<const MachineId> leaving) {
+  Tail& tail = plan_.logs[log].tail;
+  if (tail.state != TailState::open || tail.successor || !ensembles_.can_open(plan_.logs[log])) return;
+  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), leaving);
+  const auto stays = [&](MachineId id) { return ensemble.includes(id); };
+  if (ensemble.head() == tail.ensemble.head() && !std::ranges::all_of(leaving, stays))
+    tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
+}
+
 void LogSteering::take_back(LogId log) {
   take_back_given_up(plan_, reports_, progress_, log);
   std::optional<Segment>& returned = plan_.logs[log].returned;
@@ -143,7 +152,7 @@ bool LogSteering::has_no_damage(LogId log, Rounds rounds) const {
 void LogSteering::name_successor(LogId log, MachineId laggard) {
   Tail& tail = plan_.logs[log].tail;
   if (laggard == tail.head()) laggard = kNoMachine;  // It stays, and its disk begins the successor with no backlog.
-  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), laggard);
+  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), {&laggard, 1});
   if (ensemble.head() != tail.ensemble.head() || ensemble.includes(laggard))
     return void(tail.state = TailState::sealing);
   tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
@@ -294,10 +303,11 @@ bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
   if (!survey.wants_wholes && survey.complete.size() < code.w && least > 2 && least <= roomy && roomy < code.w)
     survey = Survey(plan_, reports_, log, tail.as_segment(), rounds, true);
   const std::size_t k = survey.wants_wholes ? 1 : code.k;
-  std::size_t losses = code.losses();  // Or a whole rack, which may have more while others are away.
+  // As many as the head would have waited for, since etcd may lose this seal and the members be heard again.
+  std::size_t spares = code.w - code.k;  // Or a whole rack, which may have more while others are away.
   for (const Holder& holder : survey.complete)
-    losses = std::max(losses, reports_.racks().beside(holder.machine, survey.complete, &Holder::machine));
-  const std::size_t enough = std::max(k + least - 1, std::min({roomy, k + losses, survey.most}));
+    spares = std::max(spares, reports_.racks().beside(holder.machine, survey.complete, &Holder::machine));
+  const std::size_t enough = std::max(k + least - 1, std::min({roomy, k + spares, survey.most}));
   // A recovery must be able to find them, so a helper counts once its own disk says that it is one. So does a
   // member of a former successor, which may have synced them before its disk said that this is the tail.
   const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {

@@ -26,6 +26,8 @@ class LogSteering {
   void steer(LogId log, bool wanted, Remedy remedy);
   // Gives an open log a new epoch, without a pause.
   void renew(LogId log);
+  // Likewise, but only if other machines can take the places of some of those followers.
+  void replace(LogId log, std::span<const MachineId> leaving);
   const CopiesByMachine& pressing_repairs() const { return segments_.pressing_repairs; }
 
  private:

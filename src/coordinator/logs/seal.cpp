@@ -82,7 +82,8 @@ class Hearing {
   // How many of those that answer may have lost what they had. A machine that has been forgotten is one of the losses,
   // but never the last. Nor any where one denial is a veto, since old disks could then end the segment by themselves.
   std::ptrdiff_t allowance() const {
-    return std::max<std::ptrdiff_t>(1, code_.w - code_.k - (code_.veto() == 1 ? 0 : forgotten_));
+    const auto losses = static_cast<std::ptrdiff_t>(code_.losses());
+    return std::max<std::ptrdiff_t>(1, losses - (code_.veto() == 1 ? 0 : forgotten_));
   }
 
   // A seal that etcd has lost took rounds in without any witness.

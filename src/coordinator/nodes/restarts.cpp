@@ -97,7 +97,8 @@ std::optional<std::vector<MachineId>> Restarts::choose_homes(const Placer::Quest
 // To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until its nodes have to
 // go back anyway.
 bool Restarts::is_worth_going_home(const Plan& plan, NodeId node) const {
-  // Behind deep links a host that is too slow shows as a laggard, so only two feeds on one machine are reason enough.
+  // Behind deep links a host that is too slow is left to the balancer, so only two feeds on one machine are reason
+  // enough.
   const bool is_deep = plan.patience_with(plan.home[node]) >= kPatienceOfDeepLinks;
   std::set<MachineId> homes;  // Of the nodes on its host.
   for (NodeId other = 0; other < plan.home.size(); ++other) {

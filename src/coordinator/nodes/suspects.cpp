@@ -113,12 +113,10 @@ std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
 
 }  // namespace
 
-std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace,
-                                         std::span<const MachineId> laggards, Time now) {
+std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now) {
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
   follow_recoveries(plan, now);
   Signs signs = find_signs(plan, reports, pace, elapsed);
-  add_laggards(signs, laggards, plan, reports);
   add_slow_paths(signs, plan, reports, pace);
   add_slow_head(signs, plan, reports, pace);
 
@@ -202,24 +200,6 @@ void Suspects::follow_recoveries(const Plan& plan, Time now) {
 bool Suspects::is_recovering(MachineId id, const Plan& plan) const {
   if (recovering_until_.contains(id)) return true;
   return plan.patience_with(id) > 0ms && kPeersThatFeelARecovery * recovering_until_.size() >= plan.machines.size();
-}
-
-// They have had their slack already. Each needs a spare for every feed, or some other machine would be the next.
-void Suspects::add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
-                            const RunReports& reports) const {
-  if (laggards.empty()) return;
-  const std::vector<int> feeds = feeds_led(plan);
-  int spares = 0;
-  for (MachineId id = 0; id < feeds.size(); ++id) {
-    const bool is_sound = reports.takes_work(id) && !reports.is_doubted(id) && std::ranges::count(laggards, id) == 0;
-    spares += is_sound && feeds[id] == 0 ? 1 : 0;
-  }
-  for (const MachineId id : laggards.first(std::min(laggards.size(), kMostAtOnce))) {
-    if (is_recovering(id, plan) || spares < std::max(1, feeds[id])) continue;
-    spares -= std::max(1, feeds[id]);
-    const bool is_busy = readiness_.contains(id) && readiness_.at(id).any.value() >= kNeverIdle;
-    signs[{id, is_busy ? Symptom::cores : Symptom::network}] = {kPatience, INFINITY};
-  }
 }
 
 // They have been charged already.

@@ -23,10 +23,8 @@ namespace tidelock {
 
 class Suspects {
  public:
-  // `laggards` are from laggards.hpp.
   // Gives those that should lose their work, or some of it, again and again until they have.
-  std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace,
-                                 std::span<const MachineId> laggards, Time now);
+  std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now);
 
  private:
   static constexpr Duration kUsualMemory = 5s;
@@ -47,8 +45,6 @@ class Suspects {
   };
 
   Signs find_signs(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
-  void add_laggards(Signs& signs, std::span<const MachineId> laggards, const Plan& plan,
-                    const RunReports& reports) const;
   void add_slow_paths(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace);
   void add_slow_head(Signs& signs, const Plan& plan, const RunReports& reports, const Pace& pace);
   void follow_recoveries(const Plan& plan, Time now);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "cluster/reconcile.hpp"
+#include "cluster/twins.hpp"
 #include "cluster/versions.hpp"
 #include "coordinator/runs/borrowed_input.hpp"
 #include "coordinator/runs/guests.hpp"
@@ -222,7 +223,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   }
   note_holdings(map, next);
   check_forks(map, next, runs);
-  follow_returned_hosts(map, next);
+  follow_returned_hosts(map, next, runs);
   hold_guests(map, next);
 
   const Plan* latest = map.find(next.latest);  // A machine that was absent may have brought its tombstone.
@@ -264,9 +265,9 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
   }
 }
 
-// A run that outlives its deletion returns under its name, but with another id. A guest follows it there, unless the
-// guest's outputs were last written in another history, whose input may have differed.
-void Recovery::follow_returned_hosts(const ClusterMap& map, Proposal& next) {
+// A run that outlives its deletion returns under its name, but with another id. A guest follows it there if it read
+// that very history, or only input that both histories have.
+void Recovery::follow_returned_hosts(const ClusterMap& map, Proposal& next, const OpenRuns& runs) {
   for (auto& [run, plan] : next.runs) {
     std::optional<Guest>& guest = plan.options.guest;
     const IndexEntry* former = guest && map.phase == Phase::normal ? index_.find(guest->host) : nullptr;
@@ -279,8 +280,10 @@ void Recovery::follow_returned_hosts(const ClusterMap& map, Proposal& next) {
       return !log.last_written || host->seen.last.contains(log.last_written->in.term ^ run ^ guest->host);
     };
     const auto is_settled = [](const LogLayout& log) { return log.tail.is_final(); };
-    if (host != nullptr && std::ranges::all_of(plan.logs, is_settled) &&
-        std::ranges::all_of(plan.logs, is_of_its_history))
+    if (host == nullptr || !std::ranges::all_of(plan.logs, is_settled)) continue;
+    const RunSteering* steering = runs.contains(run) ? runs.at(run).steering() : nullptr;
+    if (std::ranges::all_of(plan.logs, is_of_its_history) ||
+        (steering != nullptr && has_input_of(plan, steering->graph(), *host, former->erased)))
       guest->host = namesake;
   }
 }
@@ -607,6 +610,7 @@ void Recovery::add_fork(Plan version, Proposal& next) const {
   const bool is_deleted = left.state == RunState::deleted;
   if (is_deleted || has_input_beyond(version, left) || has_unknown_tail(version, left))
     note_rival(left, run, version).is_being_compared = !is_deleted;
+  note_twin(left, run, version);
   fence(version, next.sequence() + 1);
   if (!is_deleted || contradicts(version, left.erased)) version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   add_run(as_fork(std::move(version), run), next);

@@ -54,7 +54,7 @@ class Recovery {
   bool all_heard(const ClusterMap& map) const;
   RecordCheck::Verdict check_records(const ClusterMap& map);
   void check_forks(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
-  void follow_returned_hosts(const ClusterMap& map, Proposal& next);
+  void follow_returned_hosts(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
   void hold_guests(const ClusterMap& map, Proposal& next);
   void note_holdings(const ClusterMap& map, Proposal& next);
   bool is_withdrawn(const Inquiry& inquiry) const;

@@ -1,5 +1,6 @@
 #include "coordinator/runs/borrowed_input.hpp"
 
+#include "cluster/twins.hpp"
 #include "cluster/versions.hpp"
 
 namespace tidelock {
@@ -33,6 +34,7 @@ Round parting_for(const Plan& borrower, const Plan& lender, const Rival& rival) 
 
 Rival& note_rival(Plan& lender, RunId fork, const Plan& version) {
   Rival& rival = lender.as_host.rivals.try_emplace(fork, Rival{.parted_at = kForever}).first->second;
+  rival.is_being_compared |= is_twin(rival);
   const std::vector<Round> ends = common_epochs_end(version, lender);
   rival.feeds_parted_at.resize(ends.size(), rival.parted_at);
   for (LogId feed = 0; feed < ends.size(); ++feed)
@@ -49,7 +51,8 @@ bool has_rival(const Plan& borrower, const Plan& lender, bool is_being_compared)
   };
   if (std::ranges::none_of(lender.as_host.rivals, parts_earlier)) return false;
   return std::ranges::any_of(lender.as_host.rivals, [&](const auto& fork) {
-    return fork.second.is_being_compared == is_being_compared && fork.second.seen.includes(borrower.lender_stamp);
+    return !is_twin(fork.second) && fork.second.is_being_compared == is_being_compared &&
+           fork.second.seen.includes(borrower.lender_stamp);
   });
 }
 

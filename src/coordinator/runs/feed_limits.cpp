@@ -180,7 +180,8 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
     if (layout.is_feed && rate > 0 && fewest < static_cast<double>(kForever))
       limits.seconds_of_room = std::min(fewest / rate, limits.seconds_of_room.value_or(fewest / rate));
     const double rounds_to_trim = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, RoomAccount::kTrimLagS * rate});
-    limits.are_near |= layout.is_feed && fewest < rounds_to_trim;
+    const double patience_s = plan.state == RunState::failed_but_logging ? to_seconds(RunSteering::kRoomPatience) : 0;
+    limits.are_near |= layout.is_feed && fewest < rounds_to_trim + patience_s * rate;
     if (layout.tail.state != TailState::open && !plan.expects_more(log)) continue;
 
     const Round committed = run.progress().committed(log);

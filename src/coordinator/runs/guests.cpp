@@ -141,6 +141,25 @@ std::string why_input_is_in_doubt(const Plan& plan, const Plan& host) {
   return fmt::format("run {} is being compared with another version of it; try again in a minute", host.name);
 }
 
+bool has_input_of(const Plan& plan, const Graph& graph, const Plan& host, const Erased& deletion) {
+  std::vector<Round> common(graph.feeds.size(), kForever);
+  for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
+    common[log] = 0;
+    if (!deletion.ends.contains(theirs)) return;
+    for (const auto& [epoch, end] : deletion.ends.at(theirs)) {
+      const Segment* same = end.is_foreign ? nullptr : host.logs[theirs].find_segment(epoch);
+      if (same != nullptr) common[log] = std::max(common[log], std::min(end.round, same->rounds.end));
+    }
+  });
+  const std::vector<Round> allowed = rounds_from_input(graph, common);
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const NodeId node = graph.log(log).node;
+    const Round reached = node < plan.furthest.size() ? plan.furthest[node] : 0;
+    if (std::max(reached, graph.is_feed(log) ? 0 : plan.logs[log].tail.first) > allowed[node]) return false;
+  }
+  return true;
+}
+
 bool awaits_fork_check(const Plan& plan, const ClusterMap& map) {
   const Plan* host = plan.options.guest ? map.find(plan.options.guest->host) : nullptr;
   return host != nullptr && has_rival(plan, *host, true);

@@ -35,4 +35,8 @@ std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKe
 // put other bytes in their place, so they wait. If those machines bring such rounds back, the guest fails.
 std::set<LogId> outputs_past_forced_ends(const Plan& plan, const Graph& graph, const Plan& host);
 
+// Whether `host`, which has outlived that deletion, is known to have all that the guest has read of the deleted
+// version.
+bool has_input_of(const Plan& plan, const Graph& graph, const Plan& host, const Erased& deletion);
+
 }  // namespace tidelock

@@ -90,7 +90,8 @@ void Lister::list_samples(const RunSteering& run) {
     Need need{Need::Kind::samples, Finding::met, {}, plan_.logs[feed].title()};
     for (const auto& [id, listing] : list) {
       const ReceiverReport* report = reports_.receiver(id, feed);
-      const bool has_some = report != nullptr && has_unlogged_rounds(*report, run.progress().committed(feed));
+      const bool has_some = report != nullptr && report->unlogged.first < plan_.options.rounds &&
+                            has_unlogged_rounds(*report, run.progress().committed(feed));
       if (has_some || listing == Listing::listening || report == nullptr || report->reception != Reception::closed)
         need.relies_on.add(id);
       if (has_some && is_late) need.finding = Finding::lacking;

@@ -1,6 +1,7 @@
 #include "coordinator/runs/open_run.hpp"
 
 #include "cluster/records.hpp"
+#include "cluster/room_rivals.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "coordinator/runs/reruns.hpp"
 
@@ -80,8 +81,9 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (steering_) steering_->steer(next, with_room, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
   if (has_counts() && plan.has_started()) {
     unfit_repairs_ = unfit_repairs(plan, with_room);
-    share_room(plan, reports, claims);
-    silences_.update(plan, steering_->graph(), reports, loop_.now());
+    // To leave out a claim would give its room away. Until it is known, the agents keep to what they were last told.
+    if (claims.unknown.size() == claims.unknown.count(run_)) share_room(plan, reports, claims);
+    silences_.update(plan, steering_->graph(), reports, steering_->progress(), feed_limits_.ends, loop_.now());
     standstills_.update(plan, next, *steering_, reports, trimmed_, loop_.now());
   }
   if (has_counts() && plan.has_started())
@@ -117,12 +119,14 @@ void OpenRun::share_room(const Plan& plan, const RunReports& reports, const Clai
   for (const auto& [log, end] : feed_limits_.ends) {
     const LogLayout& layout = plan.logs[log];
     if (layout.tail.state == TailState::open) limits_by_head_[layout.tail.head()][log] = end;
-    // Any machine may be the next head, and would take its writer's whole window before it was told.
-    const bool is_near = end <= steering_->progress().committed(log) + kLogWindowBytes / layout.frame_bytes;
-    if (!is_near || !feed_limits_.for_others.contains(log)) continue;
-    for (MachineId id = 0; id < plan.machines.size(); ++id) limits_by_head_[id][log] = end;
   }
+}
+
+bool OpenRun::claim_room(const Plan& plan, const RunReports& reports) {
+  if (!plan.has_started()) return true;
+  if (!has_counts()) return !claims_room(plan) || age() >= kWarmUp;
   claims_ = claims_of(plan, *steering_, reports, claims_);
+  return true;
 }
 
 void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {
@@ -190,7 +194,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   if (plan.options.rerun) directive.ceiling = pace_.ceiling();
   if (!steering_ || !plan.has_started()) return directive;
   directive.feed_lags_ns = feed_lags_.lags_ns();
-  directive.array_round = silences_.array_round();
+  silences_.tell(machine, plan, loop_.now(), directive);
   directive.cuts = steering_->cuts().directives();
   directive.stands = standstills_.involves(machine);
   directive.orders = steering_->cuts().orders(machine);

@@ -22,6 +22,8 @@ class OpenRun {
 
   // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.
   void hear(Report& report, const Graph* graph);
+  // Before any run is steered. False if it has a claim that cannot be told yet, and is worth waiting for.
+  bool claim_room(const Plan& plan, const RunReports& reports);
   // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
              bool calling_roll, const Ties& ties, const ClaimsAround& claims);

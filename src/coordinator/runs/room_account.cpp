@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "cluster/room_rivals.hpp"
+#include "cluster/service.hpp"
 #include "coordinator/facts/survey.hpp"
 #include "log/record.hpp"
 
@@ -16,7 +18,6 @@ constexpr double kCopiesOfACheckpoint = 4;
 constexpr double kCheckpointsInARetention = 4;
 
 double rounds_between(Round first, Round end) { return static_cast<double>(Rounds{first, end}.count()); }
-bool is_recording(const Plan& plan) { return plan.options.is_original() && !plan.options.guest; }
 
 // The most that a machine has of one.
 double checkpoint_bytes(const Plan& plan, const Graph& graph) {
@@ -28,7 +29,8 @@ double checkpoint_bytes(const Plan& plan, const Graph& graph) {
 
 // What that machine has of those rounds, or is to fetch.
 double bytes_held(const LogLayout& log, Holder member, Rounds rounds) {
-  const Rounds in_tail = rounds.within({log.tail.first, kForever});
+  const Rounds in_tail =
+      log.tail.ensemble.includes(member.machine) ? rounds.within({log.tail.first, kForever}) : Rounds{};
   std::uint64_t bytes = copy_bytes(log, log.tail.ensemble.code, member.shard, in_tail.count());
   for (const Segment& segment : log.sealed) {
     const auto own = std::ranges::find(segment.holders, member.machine, &Holder::machine);
@@ -36,6 +38,20 @@ double bytes_held(const LogLayout& log, Holder member, Rounds rounds) {
       bytes += copy_bytes(log, segment.code, own->shard, segment.rounds.within(rounds).count());
   }
   return static_cast<double>(bytes);
+}
+
+// Its members. On a small cluster those are all the machines, so one that is away, or has just come back, is counted.
+std::vector<Holder> holders_to_come(const LogLayout& log, const RunReports& reports) {
+  const Ensemble& ensemble = log.tail.ensemble;
+  std::vector<Holder> holders = ensemble.holders();
+  if (holders.size() >= reports.in_service() || reports.in_service() > Code::kWidest) return holders;
+  const auto serves = [&](MachineId id) { return is_in_service(reports.cluster(), id); };
+  const Code usual = Seats(reports.racks(), serves).code(log.is_feed, log.is_from_plugin, reports.in_service());
+  if (usual.n < reports.in_service() || usual.is_mirror() != ensemble.code.is_mirror()) return holders;
+  for (MachineId id = 0; id < reports.cluster().machines.size(); ++id) {
+    if (serves(id) && !ensemble.includes(id)) holders.push_back({id, ensemble.code.shard_of(0)});
+  }
+  return holders;
 }
 
 // How much more a recording's logs will take of one disk.
@@ -84,7 +100,8 @@ std::vector<Growth> growth_of(const Plan& plan, const RunSteering& run, const Ru
     const double share = std::min(file_bytes, kMarginBytes / static_cast<double>(plan.logs.size()));
     const double soon = std::min(to_come, rate > 0 ? each * rate * RoomAccount::kTrimLagS : share);
     const double in_an_hour = rate > 0 ? each * rate * to_seconds(1h) : std::max(share, each * rounds_between(0, end));
-    for (const Holder& member : log.tail.ensemble.holders()) {
+    for (const Holder& member : holders_to_come(log, reports)) {
+      if (member.machine >= growths.size()) continue;
       const auto saved = static_cast<double>(reports.saved_bytes(member.machine, id));
       const double held = std::max(0.0, bytes_held(log, member, {first_in_a_file, end}) - saved);
       const double kept = !trims ? to_come : each * static_cast<double>(plan.options.retain) - held;
@@ -115,13 +132,17 @@ double checkpoints_to_come(const Plan& plan, const RunSteering& run) {
 }  // namespace
 
 RoomClaims claims_of(const Plan& plan, const RunSteering& run, const RunReports& reports, const RoomClaims& before) {
-  if (!is_recording(plan)) return {};
+  if (!is_a_recording(plan.options)) return {};
   const bool trims = plan.options.retain != kForever && !plan.ended();
   // Such a run frees room only if it can save outputs and a checkpoint, wherever it moves to, or once it is resumed.
   const double least_bytes = plan.options.retain != kForever ? kFileBytes / 2 : 0;
   const double checkpoints_bytes = trims ? checkpoints_to_come(plan, run) * checkpoint_bytes(plan, run.graph()) : 0;
   RoomClaims claims;
   for (const Growth& growth : growth_of(plan, run, reports, trims)) {
+    if (!reports.free_bytes(claims.size()) && claims.size() < before.size()) {
+      claims.push_back(before[claims.size()]);  // It stands while the machine is away.
+      continue;
+    }
     const auto free_bytes = static_cast<double>(reports.free_bytes(claims.size()).value_or(0));
     // The others write until just the claim is free, so a little more must not make it lapse.
     const bool has_fitted = claims.size() < before.size() && before[claims.size()].needed_bytes > 0;
@@ -177,7 +198,7 @@ RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports&
 
 double RoomAccount::left_for_others(MachineId id) const {
   if (plan_.options.guest) return others_[id].wanted_bytes + kFileBytes / 2;  // Its host may be resumed.
-  if (!is_recording(plan_)) return others_[id].wanted_bytes;
+  if (!is_a_recording(plan_.options)) return others_[id].wanted_bytes;
   return fits(id) ? 0 : others_[id].needed_bytes;
 }
 

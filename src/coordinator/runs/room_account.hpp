@@ -1,4 +1,4 @@
-// The one account of each disk's room. The recordings claim what they have yet to write, and every writer is told how
+// How runs share each disk's room. The recordings claim what they have yet to write, and every writer is told how
 // much it must leave free. In order of precedence:
 //
 //   1. recordings that fit, by their retention or their last round, and of those the one that began first;
@@ -7,7 +7,7 @@
 //
 // Samples that wait cannot be sent again, so a receiver leaves only what the logs of the first kind need.
 //
-// journal/recovery/one-account-of-room.md has the reasons.
+// journal/recovery/one-account-of-room.md has the reasons, and lists the other parts that work room out.
 #pragma once
 
 #include "coordinator/runs/run_steering.hpp"
@@ -33,6 +33,7 @@ struct ClaimsAround {
   RoomClaims all;      // Of the open runs,
   RoomClaims earlier;  // and of those that began before this one.
   std::size_t file_bytes = LogTuning{}.file_bytes;
+  std::set<RunId> unknown;  // Recordings whose claims have yet to be worked out, as they have for a new coordinator.
 };
 
 // The account as it bears on one run, in one step. It refers to the plan and the reports.

@@ -105,7 +105,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   if (!goes_on || rounds_kept() > kept_before) plan.under_way_since = plan.submitted_at;
   plan.retentions = {{plan.stamp_at(map.history.next()), plan.options.retain}};
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
-  if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
+  if (plan.options.may_be_latest()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};
 }
 

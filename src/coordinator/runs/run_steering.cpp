@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "cluster/directive.hpp"
+#include "cluster/service.hpp"
 #include "cluster/speed_trial.hpp"
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/logs/catch_up.hpp"
@@ -19,6 +20,7 @@ constexpr Duration kFlagCountPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;        // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;        // For one that has asked for a feed to be opened, to connect.
 constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
+constexpr Duration kBusyDisk = 100ms;
 constexpr Duration kGuestPatience = 2s;
 constexpr Duration kStartPatience = 10s;
 constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
@@ -30,14 +32,6 @@ bool is_no_longer_done(const Plan& plan) {
            log.tail.first < plan.options.rounds;
   };
   return plan.state == RunState::done && !plan.unproven && std::ranges::any_of(plan.logs, ends_short);
-}
-
-void note_what_sources_left(Plan& plan, const Graph& graph, const RunReports& reports) {
-  for (LogId feed = 0; plan.under_way() && graph.is_feed(feed); ++feed) {
-    const Tail& tail = plan.logs[feed].tail;
-    const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
-    if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
-  }
 }
 
 // Also for a plan that was stored without the marks, and may have been computing such output again.
@@ -57,6 +51,13 @@ bool awaits_speed_trials(const Plan& plan, const RunReports& reports) {
   return !machines_to_try(reports.cluster()).empty() && plan.options.is_original() && reports.awaits_speed_trials();
 }
 
+// Then its full network is no sickness, and it should lose only what is too much.
+bool carries_most_of_its_load(MachineId id, const Demand& demand, const RunReports& reports, const Pace& pace) {
+  constexpr double kMost = 0.6;
+  if (!reports.speed(id).network_is_full || id >= demand.machines().size() || !pace.is_scheduled()) return false;
+  return kMost * pace.scheduled_rate() * demand.whole().capacity(id).wire_ns(demand.whole().load(id)) < 1e9;
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
@@ -71,8 +72,7 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       senders_(loop, *graph_),
       restarts_(loop, graph_, progress_, links_, cuts_, stretches_, shortages_, pace_),
       trimmer_(*graph_, progress_, cuts_),
-      demand_(*graph_),
-      laggards_(*graph_, cuts_.shape()) {}
+      demand_(*graph_) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
                         std::optional<Duration> schedule_age) {
@@ -110,8 +110,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
                ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
   listeners_.steer(plan, *graph_, reports, progress_, loop_.now());
   if (is_stopping(plan) && listeners_.have_finished(plan, reports)) plan.enter(once_stopped(plan.state));
-  if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
-  if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
+  if (!plan.options.rerun) watch_pace(plan, reports, ties);  // A re-run is held back on purpose.
+  if (reports.workers() < 2) return;                         // Nothing can be saved on one machine.
 
   if (plan.options.guest && ties.host != nullptr)
     past_forced_ends_ = outputs_past_forced_ends(plan, *graph_, *ties.host);
@@ -137,14 +137,21 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   }
   if (plan.state == RunState::running && plan.computes() && senders_.is_time_to_draw(plan, reports))
     draw_feeds(plan, reports);
+  const bool is_balanced = plan.state == RunState::running && !plan.halted && !plan.unproven;
+  if (is_balanced && balancer_.placement(plan) != nullptr) move_nodes(plan, *balancer_.placement(plan));
   const Generation generation = plan.generation;
   if (plan.computes()) restarts_.rewind_if_needed(plan, reports);
   if (plan.generation != generation) note_compared(plan, progress_);
   if (!plan.unproven || may_be_mended(plan, *graph_, reports))
     recomputation_.steer(plan, reports, {*graph_, progress_, cuts_, rest_, schedule_age});
   if (plan.options.rerun || plan.options.guest) fail_without_a_start(plan, reports, ties);
+  out_of_room_since_ = ties.is_out_of_room ? std::optional(out_of_room_since_.value_or(loop_.now())) : std::nullopt;
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  const bool trims = plan.state == RunState::failed_but_logging ? ties.is_out_of_room : !plan.ended();
+  const auto gives_up_input = [&] {
+    return stays_out_of_room(reports) ||
+           (ties.is_out_of_room && !why_it_cannot_resume(plan, *graph_, progress_, cuts_).empty());
+  };
+  const bool trims = plan.state == RunState::failed_but_logging ? gives_up_input() : !plan.ended();
   const bool has_trimmed = trims && !plan.unproven && ties.may_trim &&
                            trimmer_.trim(plan, reports, ties.held, ties.is_out_of_room, loop_.now());
   if (plan.ended() || plan.unproven ? reports.all_in() : has_trimmed) plan.retained = cuts_.retained();
@@ -177,8 +184,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
     logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
   }
   for (const LogId feed : ties.stale_feeds) logs.renew(feed);
+  for (const auto& [log, shift] : balancer_.shifts()) {
+    if (is_balanced && plan.logs[log].tail.epoch == shift.epoch) logs.replace(log, shift.leaving);
+  }
   pressing_repairs_ = logs.pressing_repairs();
-  note_what_sources_left(plan, *graph_, reports);
 }
 
 // The plan is on the disks, so these counts outlast etcd. A dead antenna adds to them in every round, hence the pause.
@@ -198,6 +207,14 @@ bool RunSteering::awaits_guests(const Plan& plan, const RunReports& reports, con
   if (!ties.awaits_guests) return awaits_guests_since_.reset(), false;
   if (!awaits_guests_since_ && all_evidence_is_in(plan, reports)) awaits_guests_since_ = loop_.now();
   return awaits_guests_since_ && loop_.now() - *awaits_guests_since_ < kGuestPatience;
+}
+
+bool RunSteering::stays_out_of_room(const RunReports& reports) const {
+  if (!out_of_room_since_) return false;
+  bool has_absentees = false;
+  for (MachineId id = 0; id < reports.cluster().machines.size(); ++id)
+    has_absentees |= is_in_service(reports.cluster(), id) && !(reports.settled(id) && reports.takes_work(id));
+  return loop_.now() - *out_of_room_since_ >= (has_absentees ? kRoomPatienceWithAbsentees : kRoomPatience);
 }
 
 // All that it could make from here on is flags.
@@ -271,7 +288,7 @@ RoundSet RunSteering::stretches_within(const Pin& pin, const Plan& plan) const {
   return plan.stretches_wanted().within(Rounds{*pin.cut / plan.stride + 1, end / plan.stride + 1});
 }
 
-void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
+void RunSteering::watch_pace(const Plan& plan, const RunReports& reports, const Ties& ties) {
   if (pace_.scheduled_rate() != plan.options.clock.rate) pace_ = Pace(plan.options.clock.rate);
   bool started = plan.state == RunState::running && !plan.halted;
   Round last = kForever;
@@ -284,11 +301,17 @@ void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
   // To set a machine aside for a guest would cost its host a rewind.
   if (plan.state != RunState::running || plan.options.guest) return accusations_.clear();
   const Time now = loop_.now();
-  demand_.update(plan, reports, pace_, now);
-  accusations_ = suspects_.update(plan, reports, pace_, laggards_.update(plan, reports, progress_, now), now);
-  if (!demand_.explains_waits(now)) return;
+  if (demand_.update(plan, reports, pace_, now)) {
+    if (!ties.is_heaviest) balancer_ = {};
+    if (ties.is_heaviest) balancer_.decide(plan, reports, demand_, senders_, restarts_.hosts(plan, reports), now);
+  }
+  accusations_ = suspects_.update(plan, reports, pace_, now);
   std::erase_if(accusations_, [&](const Accusation& each) {
-    return each.symptom == Symptom::network || reports.speed(each.machine).network_is_full;
+    if (carries_most_of_its_load(each.machine, demand_, reports, pace_)) return true;
+    if (!demand_.explains_waits(now)) return false;
+    // Shards that are late for want of a network do not wait for the disk.
+    const bool has_idle_disk = each.symptom == Symptom::disk && reports.longest_stall(each.machine) < kBusyDisk;
+    return each.symptom == Symptom::network || has_idle_disk || reports.speed(each.machine).network_is_full;
   });
 }
 
@@ -393,20 +416,25 @@ void RunSteering::rebalance(std::uint64_t request, Plan& plan, const RunReports&
   plan.rebalance = request;
 }
 
-// Nodes and heads move at once, so that the feeds and the graph stop at the same time.
 void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
   const Senders::Inputs inputs = senders_.inputs(plan, reports, plan.placement);
   const std::vector<MachineId> drawn = place_inputs(*graph_, restarts_.hosts(plan, reports), plan.placement, inputs);
-  for (NodeId node = 0; node < drawn.size(); ++node) {
-    if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
-    if (drawn[node] == plan.placement[node]) continue;
+  for (const auto& [node, machine] : inputs) plan.home[node] = drawn[node];
+  move_nodes(plan, drawn);
+}
+
+// Nodes and heads move at once, so that the feeds and the graph stop at the same time.
+void RunSteering::move_nodes(Plan& plan, std::span<const MachineId> placement) const {
+  for (NodeId node = 0; node < placement.size(); ++node) {
+    if (placement[node] == plan.placement[node]) continue;
+    plan.home[node] = placement[node];
     plan.displaced.erase(node);
     plan.end_cell(plan.cell_with(node));
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     Tail& tail = plan.logs[log].tail;
     const NodeId node = graph_->log(log).node;
-    if (tail.state == TailState::open && drawn[node] != plan.placement[node]) tail.state = TailState::sealing;
+    if (tail.state == TailState::open && placement[node] != plan.placement[node]) tail.state = TailState::sealing;
   }
 }
 

@@ -11,8 +11,7 @@
 #include "coordinator/feeds/listeners.hpp"
 #include "coordinator/feeds/senders.hpp"
 #include "coordinator/logs/log_steering.hpp"
-#include "coordinator/nodes/demand.hpp"
-#include "coordinator/nodes/laggards.hpp"
+#include "coordinator/nodes/balancer.hpp"
 #include "coordinator/nodes/recomputation.hpp"
 #include "coordinator/nodes/restarts.hpp"
 #include "coordinator/nodes/shortages.hpp"
@@ -28,6 +27,7 @@ struct Ties {
   bool closes_feeds = false;  // A disk has come back with more of them, or with a fork of a guest's host.
   bool closes_logs = false;   // For a pause.
   bool may_trim = true;
+  bool is_heaviest = true;      // On the networks. Only that run is balanced, since the account knows no other.
   bool is_out_of_room = false;  // Its feeds are about to wait.
   std::string lack_of_room;     // Why it may not start yet.
   std::set<LogId> stale_feeds;  // A guest's former machine may be reading their present epochs.
@@ -49,6 +49,9 @@ struct Ties {
 class RunSteering {
  public:
   static constexpr Duration kWindUpPatience = 15s;
+  // How long a failed run must be short of room before it gives up input. Machines that are away may bring room back.
+  static constexpr Duration kRoomPatience = 10s;
+  static constexpr Duration kRoomPatienceWithAbsentees = 10min;
 
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links);
 
@@ -100,7 +103,8 @@ class RunSteering {
   void start(Plan& plan, const RunReports& reports);
   void heed_reports(Plan& plan, const RunReports& reports) const;
   void draw_feeds(Plan& plan, const RunReports& reports) const;
-  void watch_pace(const Plan& plan, const RunReports& reports);
+  void move_nodes(Plan& plan, std::span<const MachineId> placement) const;
+  void watch_pace(const Plan& plan, const RunReports& reports, const Ties& ties);
   bool is_winding_up(const Plan& plan) const;
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   void give_up_forced(LogLayout& layout, LogId log);
@@ -108,6 +112,7 @@ class RunSteering {
   bool finished(const Plan& plan);
   void note_flagged(Plan& plan);
   bool awaits_guests(const Plan& plan, const RunReports& reports, const Ties& ties);
+  bool stays_out_of_room(const RunReports& reports) const;
   bool has_outlasted_its_graph(const Plan& plan) const;
   bool has_input(const Plan& plan, const Ties& ties) const;
   std::string why_it_has_no_start(const Plan& plan, const RunReports& reports, const Ties& ties) const;
@@ -136,9 +141,9 @@ class RunSteering {
   Restarts restarts_;
   Trimmer trimmer_;
   Demand demand_;
-  Laggards laggards_;
   ClockSettings rest_is_for_;
   Rest rest_{*graph_, cuts_.shape(), rest_is_for_};
+  Balancer balancer_;
   Suspects suspects_;
   std::vector<Accusation> accusations_;
   std::map<LogId, FlagCount> flagged_in_plan_;
@@ -146,6 +151,7 @@ class RunSteering {
   std::optional<WindUp> wind_up_;
   std::optional<Time> saved_at_;
   std::optional<Time> startless_since_;
+  std::optional<Time> out_of_room_since_;
 };
 
 }  // namespace tidelock

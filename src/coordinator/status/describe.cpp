@@ -14,6 +14,17 @@ namespace {
 
 constexpr Duration kOverloadAfter = 2s;  // A straggler would have been found by then.
 
+// The outputs alone would show it late, since the links first give up all that they hold.
+bool is_far_behind(const Plan& plan, const Status& status) {
+  if (status.lag_s() == 0) return false;
+  const Round due = std::min(status.scheduled, status.sampled);
+  const auto slack = static_cast<Round>(to_seconds(kOverloadAfter) * plan.options.clock.rate);
+  for (NodeId node = 0; node < status.nodes.size(); ++node) {
+    if (status.nodes[node].report.round + slack < std::min(due, plan.end_of(node))) return true;
+  }
+  return status.lag_s() > to_seconds(kOverloadAfter);
+}
+
 std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
   std::vector<std::string> names;
   for (const MachineId id : ids) names.push_back(plan.machines[id].name);
@@ -38,8 +49,11 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
   std::erase_if(away, [&](MachineId id) { return plan.machines[id].up; });
   std::string reason = old ? ", as they have come back with old or empty disks" : "";
   if (!away.empty()) reason = ", and waits for " + names_of(plan, away);
-  return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
-                     names_of(plan, tail.ensemble.machines()), reason);
+  // Only then does the seal count a forgotten member as one of the losses that it allows for.
+  const bool may_forget = !away.empty() && tail.ensemble.code.losses() > 1 && tail.ensemble.code.veto() > 1;
+  return fmt::format("is closed until {} can show where it ends{}; {}, see `tidelock seal --help`",
+                     names_of(plan, tail.ensemble.machines()), reason,
+                     may_forget ? "`tidelock forget` any that stays off; failing that" : "if they never will");
 }
 
 // That a lone machine waits for a second is said of the whole run.
@@ -406,7 +420,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   const Pace& pace = steering.pace();
   const double missing = steering.demand().missing();  // A feed may be late since its own machine is full.
   // On full networks the nodes go in fits, and so seem on schedule for a moment now and then.
-  const bool lacks_capacity = missing > 0 && status.lag_s() > to_seconds(kOverloadAfter);
+  const bool lacks_capacity = missing > 0 && is_far_behind(plan, status);
   status.overloaded = lacks_capacity || (pace.is_scheduled() && pace.behind_for() > kOverloadAfter && pace.rate() > 0 &&
                                          status.held_back_by && status.held_back_by->kind != "feed");
   if (status.overloaded) status.missing_capacity = missing > 0 ? missing : pace.shortfall();

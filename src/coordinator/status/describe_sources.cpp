@@ -10,10 +10,7 @@ void describe_commands(const Plan& plan, const RunReports& reports, Status& stat
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (reports.latest(id) == nullptr) continue;
     for (const SourceReport& source : reports.latest(id)->sources) {
-      if (plan.logs[source.feed].tail.head() == id) {
-        status.logs[source.feed].source_pid = source.pid;
-        status.logs[source.feed].source_catches_up = source.is_catching_up;
-      }
+      if (plan.logs[source.feed].tail.head() == id) status.logs[source.feed].source_pid = source.pid;
       if (source.failure.empty() && source.complaint.empty()) continue;
       troubles.push_back(fmt::format("the source of {} on {} {}", plan.logs[source.feed].title(),
                                      plan.machines[id].name,
@@ -100,7 +97,7 @@ void describe_way_out(const Plan& plan, const Graph& graph, Status& status) {
     return;
   status.problems.push_back(
       fmt::format("if its feeds cannot be opened, a new run can take the samples that wait: `tidelock switch --at now "
-                  "--next {} NAME GRAPH.toml`, with a --next for each of its guests too",
+                  "--next {} NAME GRAPH.toml --give-up`, with a --next for each of its guests too",
                   plan.name));
 }
 

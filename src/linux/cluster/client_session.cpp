@@ -322,6 +322,26 @@ Status ClientSession::submit(const Graph& graph, const std::string& name, const 
   return submit(graph, prepare(graph, name, options, timeout), timeout);
 }
 
+std::optional<RunOptions> ClientSession::options_of(const std::string& name, Duration timeout) {
+  await_store(std::min(timeout, kPatience));
+  const ClusterView named(loop_, network_, store_, {name});
+  const auto is_known = [&] {
+    try {
+      named.check_run_exists();
+    } catch (const Failure&) {
+      return true;  // Nothing can be submitted before a recovery.
+    }
+    return named.is_current() && named.cluster().phase != Phase::recovering;
+  };
+  if (!run_until(is_known, timeout)) {
+    throw Failure(named.is_current() ? "the cluster is still being recovered from its disks"
+                                     : "cannot reach " + etcd_.last_error());
+  }
+  const Plan& plan = named.plan();
+  if (plan.run == 0 || plan.state == RunState::deleted || !plan.options.is_original()) return std::nullopt;
+  return plan.options;
+}
+
 BlobName ClientSession::upload(const Graph& graph, Duration timeout) {
   std::optional<BlobName> name;
   const BlobUpload upload(loop_, store_, to_blob(graph), [&](BlobName done) { name = std::move(done); });
@@ -358,15 +378,18 @@ bool ClientSession::resumes_across_releases(const Request& request, const Plan& 
 }
 
 Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
-  std::string refusal = why_start_is_stale(graph, request.options, loop_.unix_time());
+  const std::string stale = why_start_is_stale(graph, request.options, loop_.unix_time());
+  std::string unnamed;
   for (const auto& [feed, source] : request.options.sources) {
-    if (refusal.empty() && !request.options.synthetic && request.options.is_original())
-      refusal = why_receiver_is_refused(source);
+    if (unnamed.empty() && !request.options.synthetic && request.options.is_original())
+      unnamed = why_receiver_is_refused(source);
   }
-  if (!refusal.empty()) {
+  if (!stale.empty() || !unnamed.empty()) {
     const Status all = ask({Verb::list}, timeout);
     if (all.phase != Phase::normal) throw Failure(kNeedsRecovery);
-    if (std::ranges::count(all.runs, request.name, &RunSummary::name) == 0) throw BadInput(refusal);
+    const auto known = std::ranges::find(all.runs, request.name, &RunSummary::name);
+    if (known == all.runs.end() && !stale.empty()) throw BadInput(stale);
+    if ((known == all.runs.end() || !is_under_way(known->state)) && !unnamed.empty()) throw BadInput(unnamed);
   }
   // If the last run of that graph was deleted just now, the graph has gone with it, and the answer waits for that.
   std::optional<BlobUpload> upload;

@@ -47,6 +47,8 @@ class ClientSession {
   Status ask(Request request, Duration timeout = kPatience);
   // The chosen run's status, and never the blank one of a cluster that is out of service.
   Status run_status();
+  // Of the run of that name, if etcd has one that was given to `submit` or `run`. It needs no agent.
+  std::optional<RunOptions> options_of(const std::string& name, Duration timeout);
   // Delivers the graph to the cluster, and returns once the plan has it. The run is then the chosen one. Without a
   // name, it has the graph's.
   Status submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);

@@ -1,4 +1,4 @@
-// Whether a new run may have a receiver.
+// Whether a run may be started or resumed with a receiver.
 #pragma once
 
 #include <cstdlib>

@@ -27,7 +27,7 @@ DirectAppender::Result DirectAppender::append(const std::string& name, const Fd&
   const LastBlock last = take(name);
   const std::uint64_t end = offset + Buffer::total_size(bytes);
   struct stat status {};
-  if (is_refused_ || slack < kSectorBytes || fstat(file.get(), &status) < 0) return Result::unfit;
+  if (is_refused_ || -end % kSectorBytes >= slack || fstat(file.get(), &status) < 0) return Result::unfit;
   // Under another name somebody else may be appending, just where the zeros would go.
   const std::uint64_t size = status.st_size;
   if (size < offset || size > end || status.st_nlink != 1) return Result::unfit;

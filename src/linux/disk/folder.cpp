@@ -148,7 +148,8 @@ bool Folder::evict(const std::string& name, std::uint64_t size) const {
 }
 
 std::optional<Buffer> Folder::read_cached(const std::string& name, std::uint64_t offset, std::size_t size) const {
-  const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  // To note the time of access would wait for the file system's journal, in spite of RWF_NOWAIT.
+  const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME));
   if (!file) return {};
   size = bytes_present(file, offset, size);
   Buffer bytes = read_up_to(file, offset, size, RWF_NOWAIT);

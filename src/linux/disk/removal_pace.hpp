@@ -52,7 +52,7 @@ class RemovalPace {
   }
 
  private:
-  static constexpr Duration kPoll = 2ms;
+  static constexpr Duration kPoll = 8ms;
   static constexpr Duration kLongestPause = 25ms;
   static constexpr Duration kLongestLimit = 1s;
   static constexpr Duration kMostLag = 30s;

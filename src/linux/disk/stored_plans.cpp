@@ -103,7 +103,7 @@ Plan stored_plan(const fs::path& dir, const RunChoice& choice) {
                    (choice.name.empty() ? " holds no observation" : " holds no run named " + choice.name));
   if (choice.run != 0 || !choice.name.empty()) return plans.back();
   const auto latest =
-      std::find_if(plans.rbegin(), plans.rend(), [](const Plan& plan) { return plan.options.is_original(); });
+      std::find_if(plans.rbegin(), plans.rend(), [](const Plan& plan) { return plan.options.may_be_latest(); });
   if (latest != plans.rend()) return *latest;
   throw BadInput(
       fmt::format("{} holds only imports and re-runs; name one, as in --run {}", dir.string(), plans.back().name));

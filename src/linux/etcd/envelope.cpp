@@ -46,10 +46,14 @@ std::optional<Buffer> unwrap(const ClusterKey& key, const std::string& name, Etc
 std::string why_unsound(const ClusterKey& key, const EtcdStore::Entry& record) {
   if (unwrap(key, kRecordBetweenKeys, record.slot, record.value))
     return "the change to this key was cut short; give `tidelock key change` again";
+  if (unwrap(key, kRecordLeavingKey, record.slot, record.value))
+    return "the change from this key was cut short; give `tidelock key change` again";
   const auto envelope = envelope_of(record.value);
   if (!envelope) return "the cluster's record in etcd has been overwritten by something that is not tidelock";
   if (envelope->format == Envelope{}.format) {
-    return "wrong key: the cluster's record in etcd is not signed with it; use the cluster's key file";
+    return "wrong key: the cluster's record in etcd is not signed with it; use the cluster's key file. If this is "
+           "that file, and etcd was restored from a snapshot from before `tidelock key change`, start it empty, start "
+           "the agents, and give `tidelock recover`";
   }
   return fmt::format("the values in etcd have format {}, and this tidelock reads {}; use one version everywhere",
                      envelope->format, Envelope{}.format);

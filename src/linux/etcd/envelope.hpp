@@ -6,7 +6,9 @@
 
 namespace tidelock {
 
-// The cluster's record is signed under this name while its key is being changed, so that no agent takes it for one.
+// While its key is being changed, the cluster's record is signed under these names, so that no agent takes it for one:
+// first with the old key, and then with the new.
+inline constexpr const char* kRecordLeavingKey = "cluster, leaving its key";
 inline constexpr const char* kRecordBetweenKeys = "cluster, between two keys";
 
 // `slot` is blank for all but the cluster's record.

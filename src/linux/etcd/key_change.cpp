@@ -25,13 +25,15 @@ class KeyChange {
       if (!record) throw BadInput("this change was begun from another key; give that one as --key");
     } else {
       record = unwrap(from_, kClusterKey, stored.slot, stored.value);
+      if (!record) record = unwrap(from_, kRecordLeavingKey, stored.slot, stored.value);
       if (!record) throw Failure(why_unsound(from_, stored));
       if (decode_record(*record).phase != Phase::paused)
         throw BadInput("the cluster is not paused; give `tidelock pause` first");
-      write_record(kRecordBetweenKeys, wrap(to_, proof, {}, *record), stored);
+      write_record(from_, kRecordLeavingKey, *record, stored);
+      write_record(to_, kRecordBetweenKeys, wrap(to_, proof, {}, *record), stored);
     }
     sign_the_rest();
-    write_record(kClusterKey, *record, stored);
+    write_record(to_, kClusterKey, *record, stored);
   }
 
  private:
@@ -59,9 +61,9 @@ class KeyChange {
     });
   }
 
-  void write_record(const std::string& name, const Buffer& value, EtcdStore::Entry& stored) {
+  void write_record(const ClusterKey& key, const std::string& name, const Buffer& value, EtcdStore::Entry& stored) {
     ++stored.slot.writes;
-    stored.revision = write(kClusterKey, wrap(to_, name, stored.slot, value), stored.revision);
+    stored.revision = write(kClusterKey, wrap(key, name, stored.slot, value), stored.revision);
   }
 
   // What the old key has not signed is signed already, or counts as absent, or is named by its hash.

@@ -10,14 +10,6 @@ namespace {
 
 constexpr std::int64_t kDeepest = 32;  // How many bad writes over the cluster's record are looked under.
 
-bool is_paused(const Buffer& record) {
-  try {
-    return decode_record(record).phase == Phase::paused;
-  } catch (const Malformed&) {
-    return false;
-  }
-}
-
 }  // namespace
 
 SignedStore::SignedStore(Loop& loop, EtcdAccess access, const ClusterKey& key)
@@ -35,12 +27,11 @@ void SignedStore::get(const std::string& key, Revision known, Found done) {
 
 // Looks for the record at `entry`, and then further under `top`, which is what etcd has now.
 void SignedStore::dig(const Entry& top, const Entry& entry, const Found& done) {
-  if (const auto root = unwrap(key_, kClusterKey, entry.slot, entry.value)) {
-    const bool was_buried = entry.slot != top.slot;
-    if (was_buried && is_paused(*root)) return give_up(why_unsound(key_, top), done);  // The key has been changed.
-    return trust(top, *root, was_buried, done);
-  }
-  if (entry.slot.writes <= std::max<std::int64_t>(1, top.slot.writes - kDeepest))
+  if (const auto root = unwrap(key_, kClusterKey, entry.slot, entry.value))
+    return trust(top, *root, entry.slot != top.slot, done);
+  const bool is_between_keys = unwrap(key_, kRecordLeavingKey, entry.slot, entry.value) ||
+                               unwrap(key_, kRecordBetweenKeys, entry.slot, entry.value);
+  if (is_between_keys || entry.slot.writes <= std::max<std::int64_t>(1, top.slot.writes - kDeepest))
     return give_up(why_unsound(key_, top), done);
   etcd_.look_back(
       kClusterKey, entry.revision - 1, [=, this, writes = entry.slot.writes](const std::optional<Entry>& older) {

@@ -5,7 +5,7 @@
 // So that record is also signed with its slot: the count of writes to its key, which etcd keeps and no writer can set.
 // In any later slot it is as worthless as noise, even to a process that has only just started. That also makes repair
 // safe: the latest sound value in etcd's history is the true one, and whoever finds it buried may write it again.
-// But not that of a paused cluster, since a change of key buries it on purpose (key_change.hpp).
+// Nobody looks under a change of key, which buries the record on purpose (key_change.hpp).
 #pragma once
 
 #include "linux/etcd/etcd_store.hpp"

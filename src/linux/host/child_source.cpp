@@ -117,8 +117,6 @@ void ChildSource::take_line(std::string line) {
   if (line.starts_with(kSourceIsAt)) {
     std::istringstream(line.substr(kSourceIsAt.size())) >> at_;
     moved_at_ = loop_.now();
-  } else if (line.starts_with(kSourceNotes)) {
-    note_ = line.substr(kSourceNotes.size());
   } else {
     last_line_ = std::move(line);
     spoke_at_ = loop_.now();

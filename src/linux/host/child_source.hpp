@@ -22,7 +22,6 @@ class ChildSource final : public SourceProcess {
   bool frozen() const override { return told_.is_frozen != 0 || process_->frozen(); }
   std::optional<std::string> ending() const override;
   std::optional<std::int64_t> is_at() const override;
-  std::string note() const override { return note_; }
   Time last_spoke_at() const override { return spoke_at_; }
   std::string last_message() const override { return last_line_; }
 
@@ -44,7 +43,6 @@ class ChildSource final : public SourceProcess {
   bool has_printed_ = false;
   std::int64_t at_ = 0;
   Time moved_at_ = -kNever;
-  std::string note_;
   Time spoke_at_ = -kNever;
   std::string unfinished_line_;
   std::string last_line_;

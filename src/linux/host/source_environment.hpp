@@ -8,11 +8,9 @@
 
 namespace tidelock {
 
-// Lines on standard error. The first is followed by a round: how far the source has got in a recording, where the log
-// may not show that. That is believed for a second.
+// A line on standard error, which is followed by a round: how far the source has got in a recording, where the log may
+// not show that. That is believed for a second.
 inline constexpr std::string_view kSourceIsAt = "source: at ";
-// Then anything, which is kept for its successors if it is at the head; see Plan::source_notes.
-inline constexpr std::string_view kSourceNotes = "source: note ";
 
 // Says such a line to the agent that started this process, even if the command has led standard error elsewhere.
 void tell_agent(std::string_view line);

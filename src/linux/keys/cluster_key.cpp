@@ -17,6 +17,9 @@ namespace {
 constexpr std::size_t kMinKeyBytes = 32;
 constexpr std::size_t kMaxKeyBytes = kMiB;  // The rest is ignored, so that a device cannot be read for ever.
 constexpr std::string_view kReadOnlyPrefix = "tidelock-read-only-key:";
+constexpr std::string_view kAstronomersPrefix = "tidelock-astronomers-key:";
+
+std::string_view prefix_of(Rights rights) { return rights == Rights::reader ? kReadOnlyPrefix : kAstronomersPrefix; }
 
 std::string labelled(std::string_view purpose, ByteView bytes) {
   return std::string(purpose).append(1, '\0').append(Buffer(nullptr, bytes).text());
@@ -29,7 +32,7 @@ Digest take_hex(std::string_view& hex) {
   for (std::byte& byte : digest) {
     std::uint8_t value = 0;
     if (hex.size() < 2 || std::from_chars(hex.data(), hex.data() + 2, value, 16).ptr != hex.data() + 2) {
-      throw BadInput("the read-only key is damaged; make another with `tidelock key read-only`");
+      throw BadInput("the key is damaged; make another with `tidelock key read-only`, or `key astronomers`");
     }
     byte = std::byte{value};
     hex.remove_prefix(2);
@@ -73,31 +76,35 @@ ClusterKey ClusterKey::load(const std::filesystem::path& path) {
 }
 
 ClusterKey ClusterKey::parse(std::string_view content) {
-  if (content.starts_with(kReadOnlyPrefix)) {
-    content.remove_prefix(kReadOnlyPrefix.size());
-    return {take_hex(content), take_hex(content), false};
+  for (const Rights rights : {Rights::reader, Rights::astronomer}) {
+    if (!content.starts_with(prefix_of(rights))) continue;
+    content.remove_prefix(prefix_of(rights).size());
+    return {take_hex(content), take_hex(content), rights};
   }
   if (content.size() < kMinKeyBytes) {
     throw BadInput(fmt::format("a key needs {} bytes or more, and this has {}; make one with `tidelock key new`",
                                kMinKeyBytes, content.size()));
   }
   const Digest secret = hmac(std::as_bytes(std::span(content)), "full key", {});
-  return {secret, ed25519::public_key(signing_secret(secret)), true};
+  return {secret, ed25519::public_key(signing_secret(secret)), Rights::full};
 }
 
-ClusterKey ClusterKey::read_only() const {
-  return may_write_ ? ClusterKey(sign("read-only key", {}), public_key_, false) : *this;
+ClusterKey ClusterKey::lowered_to(Rights rights) const {
+  if (!may_write() || rights == Rights::full) return *this;
+  return {sign(rights == Rights::reader ? "read-only key" : "astronomers' key", {}), public_key_, rights};
 }
 
-std::string ClusterKey::read_only_file() const {
-  return fmt::format("{}{:02x}{:02x}\n", kReadOnlyPrefix, fmt::join(read_only().secret_, ""),
-                     fmt::join(public_key_, ""));
+std::string ClusterKey::file_for(Rights rights) const {
+  TL_ASSERT(rights != Rights::full);
+  const ClusterKey key = lowered_to(rights);
+  if (key.rights_ != rights) throw BadInput("only the cluster's full key can make a key of another kind");
+  return fmt::format("{}{:02x}{:02x}\n", prefix_of(rights), fmt::join(key.secret_, ""), fmt::join(public_key_, ""));
 }
 
 Digest ClusterKey::sign(std::string_view purpose, ByteView bytes) const { return hmac(secret_, purpose, bytes); }
 
 Signature ClusterKey::certify(std::string_view purpose, ByteView bytes) const {
-  TL_ASSERT(may_write_);
+  TL_ASSERT(may_write());
   return ed25519::sign(signing_secret(secret_), Buffer(labelled(purpose, bytes)).view());
 }
 

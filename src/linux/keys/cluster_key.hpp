@@ -1,5 +1,5 @@
-// The secret that a cluster's members share. Any file of 32 bytes or more is a full key. A read-only key is derived
-// from it one way, so every agent can check both kinds and no list of users has to be kept anywhere.
+// The secret that a cluster's members share. Any file of 32 bytes or more is a full key. The lesser keys are derived
+// from it one way, so every agent can check all kinds and no list of users has to be kept anywhere.
 #pragma once
 
 #include <filesystem>
@@ -16,30 +16,37 @@ bool equal_in_constant_time(const Digest& a, const Digest& b);
 // The content of a file that holds a new full key.
 std::string new_key_file();
 
+// The handshake has these numbers. An astronomer may read, and add pins.
+enum class Rights : std::uint8_t { reader, full, astronomer };
+
 class ClusterKey {
  public:
   // Both throw BadInput.
   static ClusterKey load(const std::filesystem::path& path);
   static ClusterKey parse(std::string_view content);
 
-  bool may_write() const { return may_write_; }
-  ClusterKey read_only() const;
-  // The content of a file that loads as read_only().
-  std::string read_only_file() const;
+  Rights rights() const { return rights_; }
+  bool may_write() const { return rights_ == Rights::full; }
+  // Any key but the full one stays as it is.
+  ClusterKey lowered_to(Rights rights) const;
+  ClusterKey read_only() const { return lowered_to(Rights::reader); }
+  // The content of a file that loads as lowered_to(rights). Throws BadInput if this key cannot give those.
+  std::string file_for(Rights rights) const;
+  std::string read_only_file() const { return file_for(Rights::reader); }
 
   // Whoever can check one of these can also make it.
   Digest sign(std::string_view purpose, ByteView bytes) const;
-  // Only the full key can certify, and both kinds can check.
+  // Only the full key can certify, and all kinds can check.
   Signature certify(std::string_view purpose, ByteView bytes) const;
   bool is_certified(std::string_view purpose, ByteView bytes, const Signature& signature) const;
 
  private:
-  ClusterKey(const Digest& secret, const Digest& public_key, bool may_write)
-      : secret_(secret), public_key_(public_key), may_write_(may_write) {}
+  ClusterKey(const Digest& secret, const Digest& public_key, Rights rights)
+      : secret_(secret), public_key_(public_key), rights_(rights) {}
 
   Digest secret_;
   Digest public_key_;
-  bool may_write_;
+  Rights rights_;
 };
 
 }  // namespace tidelock

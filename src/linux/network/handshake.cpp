@@ -77,9 +77,8 @@ Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, c
             "wire version mismatch: the peer speaks version {} and this program {}; install one release everywhere",
             challenge.preamble.version, wire_version()));
   }
-  Response response{.lane = lane,
-                    .may_write = key.may_write(),
-                    .nonce = challenge.encrypt != 0 ? x25519::public_key(secret) : secret};
+  Response response{
+      .lane = lane, .rights = key.rights(), .nonce = challenge.encrypt != 0 ? x25519::public_key(secret) : secret};
   response.signature = key.sign("dialer", bytes_of(Transcript(challenge, response)));
   return response;
 }
@@ -99,9 +98,10 @@ std::optional<SessionKeys> confirm(const ClusterKey& key, const Challenge& chall
 
 std::optional<Admission> judge(const ClusterKey& key, const Challenge& challenge, const Response& response) {
   if (response.preamble != Preamble{} || static_cast<std::size_t>(response.lane) >= kLaneCount) return {};
-  const bool reader = response.may_write == 0;
+  if (response.rights > Rights::astronomer) return {};
+  const bool reader = response.rights != Rights::full;
   if (reader && !is_open_to_readers(response.lane)) return {};
-  const ClusterKey claimed = reader ? key.read_only() : key;
+  const ClusterKey claimed = key.lowered_to(response.rights);
   Transcript said(challenge, response);
   if (!equal_in_constant_time(response.signature, claimed.sign("dialer", bytes_of(said)))) return {};
 

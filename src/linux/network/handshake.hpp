@@ -52,8 +52,8 @@ struct Challenge {
 struct Response {
   Preamble preamble;
   Lane lane{};
-  std::uint8_t may_write = 0;  // Which of the two keys signed.
-  Digest nonce{};              // To encrypt, an X25519 key.
+  Rights rights{};  // Which of the keys signed.
+  Digest nonce{};   // To encrypt, an X25519 key.
   Digest signature{};
 };
 

@@ -65,7 +65,7 @@ void Listener::hear(Strangers::iterator stranger) {
     if (send_at_once(stranger->socket, handshake::bytes_of(verdict)) && admission) {
       TcpNetwork* network = routes_.at(static_cast<std::size_t>(response.lane));
       if (network != nullptr)
-        network->adopt(std::move(stranger->socket), response.lane, response.may_write != 0, admission->keys);
+        network->adopt(std::move(stranger->socket), response.lane, response.rights, admission->keys);
     }
   }
   strangers_.erase(stranger);

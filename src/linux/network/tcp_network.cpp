@@ -56,11 +56,14 @@ ConnectionPtr TcpNetwork::dial_wide(const Address& address, Lane lane) {
 
 void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { server(lane) = std::move(accept); }
 
-void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
-  loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
-    if (may_write || lane != Lane::log || !try_to_start(readers_, loop_, "readers"))
-      return offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
-    offer(lane, readers_->adopt(std::move(*socket), false, keys));
+void TcpNetwork::adopt(Fd socket, Lane lane, Rights rights, const std::optional<SessionKeys>& keys) {
+  loop_.post(life_.guard([this, lane, rights, keys, socket = std::make_shared<Fd>(std::move(socket))] {
+    const bool may_write = rights == Rights::full;
+    if (!may_write && lane == Lane::log && try_to_start(readers_, loop_, "readers"))
+      return offer(lane, readers_->adopt(std::move(*socket), false, keys));
+    auto connection = std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys);
+    connection->is_astronomers = rights == Rights::astronomer;
+    offer(lane, std::move(connection));
   }));
 }
 

@@ -21,7 +21,7 @@ class TcpNetwork final : public Network {
   void set_own_address(Address address) { own_address_ = std::move(address); }
 
   // Takes over an authenticated socket. Any thread may call it.
-  void adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys);
+  void adopt(Fd socket, Lane lane, Rights rights, const std::optional<SessionKeys>& keys);
 
  private:
   std::function<void(ConnectionPtr)>& server(Lane lane) { return servers_.at(static_cast<std::size_t>(lane)); }

@@ -1,5 +1,6 @@
 #include "linux/os/limits.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
 #include <sys/resource.h>
@@ -9,6 +10,7 @@
 
 #include "core/error.hpp"
 #include "core/types.hpp"
+#include "linux/os/fd.hpp"
 
 namespace tidelock {
 namespace {
@@ -96,6 +98,12 @@ void require_memory(std::uint64_t bytes) {
   throw Failure(fmt::format(
       "this needs {} MiB of memory and {} MiB is available; use more machines, or smaller bounds, frames or states",
       bytes / kMiB + 1, available / kMiB));
+}
+
+void grow_descriptor_table() {
+  constexpr std::size_t kAmple = 16384;  // The kernel keeps 8 bytes for each, and never shrinks the table.
+  const int last = static_cast<int>(std::min(kAmple, descriptor_limit())) - 1;
+  const Fd copy(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last));
 }
 
 void keep_freed_memory() {

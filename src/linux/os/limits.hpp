@@ -17,6 +17,10 @@ bool has_spare_memory();
 void require_descriptors(std::size_t count);
 void require_memory(std::uint64_t bytes);
 
+// Call it before the first thread starts. After that, an open() or accept() that finds the table of descriptors full
+// waits for every core of the host (an RCU grace period), and that is long if a hypervisor has taken one away.
+void grow_descriptor_table();
+
 // Makes malloc reuse large buffers. By default it hands them back to the kernel, and pays a fault a page next time.
 void keep_freed_memory();
 

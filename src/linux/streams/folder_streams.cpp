@@ -53,7 +53,7 @@ FolderStreams::FolderStreams(Loop& loop, fs::path machine_folder)
     stream.marks = marks.value_or(BookmarkFile{});
     stream.needed = stream.marks.needed();
     open_reader(id, stream);
-    const StreamState state = stream.reader->look(false, stream.needed);
+    const StreamState state = stream.reader->look(false, stream.job.opening, stream.needed);
     stream.has_damaged_marks = !marks && (!state.held.empty() || !state.trouble.empty());
   }
   for (const OldSpool& spool : unmoved) {
@@ -112,7 +112,7 @@ void FolderStreams::open(const StreamJob& job, RunId run, LogId feed) {
     if (file.feeds.contains({run, feed}) && file.origins.contains(job.rehearsal_origin_s)) return;
   }
   JobFile& file = change(id, 0s).job;
-  if (file.feeds.empty()) file = {.job = job, .opening = loop_.random()};
+  if (file.feeds.empty()) file = {.job = job, .opening = loop_.random() | 1};
   file.origins.insert(job.rehearsal_origin_s);
   file.feeds.insert({run, feed});
 }
@@ -154,7 +154,7 @@ StreamState FolderStreams::look(StreamId id) {
   if (!stream.reader) return {.reception = Reception::absent, .trouble = trouble_};
   // Until the service has been told of a closing, it may yet start a receiver.
   const bool is_open = !stream.job.feeds.empty() || (!stream.spool && stream.save_at <= loop_.now());
-  return stream.reader->look(is_open, stream.needed);
+  return stream.reader->look(is_open, stream.job.opening, stream.needed);
 }
 
 void FolderStreams::read(StreamId id, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {

@@ -39,6 +39,7 @@ struct SampleRing::Header {
   std::atomic<bool> is_hearing;
   std::atomic<Duration> hold;
   std::atomic<bool> awaits_disk;
+  std::atomic<std::uint64_t> opening;
 };
 
 struct SampleRing::Entry {
@@ -85,7 +86,7 @@ int SampleRing::writer() const {
 Duration SampleRing::hold() const { return header_->hold; }
 
 SampleRing::Pulse SampleRing::pulse() const {
-  return {header_->pulse_at, header_->heard_at, header_->settled, header_->is_hearing};
+  return {header_->pulse_at, header_->heard_at, header_->settled, header_->is_hearing, header_->opening};
 }
 
 std::uint64_t SampleRing::first() const { return header_->first; }
@@ -119,7 +120,10 @@ std::vector<SampleSpan> SampleRing::copy(const ByteSet& wanted) const {
           const ByteSpan part = stretch.span.within(run);
           if (part.empty()) continue;
           const std::uint64_t from = header_->shape.blocks_at + stretch.offset + (part.first - stretch.span.first);
-          copy_bytes(memory_.subspan(from, part.count()), &to[part.first - run.first]);
+          // Through the mapping, each reader would fault every page of a backlog in, and be charged for it again.
+          const ssize_t got = pread(file_.get(), &to[part.first - run.first], part.count(), static_cast<off_t>(from));
+          if (std::cmp_not_equal(or_fail(got, "read a stream's ring"), part.count()))
+            throw Failure("a stream's ring has been cut short");
         }
       };
       spans.push_back({run.first, Buffer::build(run.count(), fill)});
@@ -247,6 +251,7 @@ std::size_t SampleRingWriter::add(Round first, ByteView values, Time now) {
 
 void SampleRingWriter::tell(const SampleRing::Pulse& pulse) {
   SampleRing::Header& header = *ring_->header_;
+  header.opening = pulse.opening;
   header.is_hearing = pulse.is_hearing;
   header.settled = pulse.settled;
   header.heard_at = pulse.heard_at;

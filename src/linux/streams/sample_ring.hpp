@@ -29,6 +29,7 @@ class SampleRing {
     Time heard_at{};
     Round settled = 0;
     bool is_hearing = false;
+    std::uint64_t opening = 0;  // Of its job; see JobFile. It is 0 once the receiver has been told to end.
   };
 
   // Null if there is none yet.

@@ -5,7 +5,8 @@
 namespace tidelock {
 namespace {
 
-constexpr Duration kMoment = 1s;  // A failover is over by then, and so adds no load to the disks.
+constexpr Duration kMoment = 1s;          // A failover is over by then, and so adds no load to the disks.
+constexpr Duration kPiecePeriod = 100ms;  // While a feed waits. A power cut loses no more than this and one write.
 constexpr Duration kDiskPeriod = 500ms;
 constexpr int kMostWrites = 4;
 constexpr std::uint64_t kMarginBytes = 256 * kMiB;
@@ -49,11 +50,12 @@ void Shelver::tick() {
   const bool is_idle = !has_writer && stretches.empty();
   if (!std::exchange(has_shed_, is_idle) && is_idle) ring_->shed_memory();
 
+  const bool waits = !all.empty() && does_a_feed_wait(saved, all.back().span.end);
   ByteSet unsaved;
   ByteSet old;
   for (const SampleRing::Stretch& stretch : stretches) {
     unsaved.add(stretch.span);
-    if (loop_.now() - stretch.begun_at > patience_) old.add(stretch.span);
+    if (loop_.now() - stretch.begun_at > (waits ? kPiecePeriod : patience_)) old.add(stretch.span);
   }
   unsaved = saved.missing(unsaved.within(needed_));
   unsaved.remove(writing_);
@@ -72,7 +74,18 @@ void Shelver::read_bookmarks() {
   std::optional<BookmarkFile> file;
   attempt([&] { file = BookmarkFile::parse(read_text(memory_ / BookmarkFile::kName).value_or("")); });
   if (file) needed_ = file->needed();
+  if (file) bookmarks_ = std::move(file->bookmarks);
   if (!file) needed_.add({0, kForever});
+}
+
+// It still lacks samples that are older than the patience, and wants the next ones too.
+bool Shelver::does_a_feed_wait(const ByteSet& saved, Round end) {
+  const Time long_ago = loop_.now() - patience_;
+  ends_.emplace_back(loop_.now(), end);
+  while (ends_.size() > 1 && ends_[1].first < long_ago) ends_.pop_front();
+  return ends_.front().first < long_ago && std::ranges::any_of(bookmarks_, [&](const Bookmark& mark) {
+           return mark.wanted.end > end && saved.overlaps(mark.wanted.within({0, ends_.front().second}));
+         });
 }
 
 void Shelver::release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer) {

@@ -1,6 +1,7 @@
 // Decides what becomes of one stream's samples. Those that no bookmark has are let go. Those that have waited for a
-// second are written to the disk, and then let go. If the disk takes no more and the ring is nearly full, the oldest
-// are dropped and counted, so that a run which is keeping up does not starve behind one that waits.
+// second are written to the disk, and then let go, and while their feed waits so are all that follow, at once. If the
+// disk takes no more and the ring is nearly full, the oldest are dropped and counted, so that a run which is keeping up
+// does not starve behind one that waits.
 #pragma once
 
 #include "linux/os/worker_pool.hpp"
@@ -28,6 +29,7 @@ class Shelver {
 
  private:
   void read_bookmarks();
+  bool does_a_feed_wait(const ByteSet& saved, Round end);
   void release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer);
   void write(const ByteSet& bytes);
   void tidy();
@@ -37,6 +39,8 @@ class Shelver {
   std::unique_ptr<SampleRing> ring_;
   StreamShelf shelf_;
   Duration patience_;
+  std::vector<Bookmark> bookmarks_;
+  std::deque<std::pair<Time, Round>> ends_;  // Of the stream, as far back as the patience.
   ByteSet needed_;
   ByteSet due_;
   ByteSet writing_;

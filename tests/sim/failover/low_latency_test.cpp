@@ -119,5 +119,17 @@ TEST(Rest, IsAtTheDelaysByDefaultAndBehindABarrier) {
   EXPECT_THROW(choose_latency_ms(graph, 1000, NAN), BadInput);
 }
 
+TEST(Rest, ARunWithNoScheduleHasTheBatchesOfItsGraphsOwnRate) {
+  Graph graph = graph_of(kDeep);
+  const auto flat_out_at = [&](double own_rate) {
+    graph.rate = own_rate;
+    return ClockSettings{.latency_ms = choose_latency_ms(graph, 0, std::nullopt)};
+  };
+  EXPECT_EQ(period_factor(flat_out_at(0)), 1);
+  EXPECT_EQ(period_factor(flat_out_at(1e6)), 1);
+  EXPECT_EQ(period_factor(flat_out_at(1000)), 4);
+  EXPECT_THAT(resting(graph, flat_out_at(1000)), testing::ElementsAre(1000, 1500));
+}
+
 }  // namespace
 }  // namespace tidelock::sim::deep

@@ -152,6 +152,20 @@ TEST_F(Pausing, AgentsThatWereAllStoppedInsteadGoOnByTheSameCommand) {
   expect_whole();
 }
 
+// They hang up when they see the new record, which may be before the command hears that it has been written.
+TEST_F(Pausing, AgentsThatHaveGoneOnAreNotCalledUnready) {
+  ASSERT_EQ(pause(), "");
+  world.run_for(3s);
+  Process& process = console.spawn("undo");
+  const auto& resumption =
+      process.emplace<Resumption>(process.loop(), process.network(), process.store(), kOld, std::nullopt);
+  world.run_until([&] { return resumption.is_done(); }, world.now() + 15s);
+  ASSERT_TRUE(resumption.is_done());
+  world.run_for(3s);
+  EXPECT_THAT(resumption.awaited(), IsEmpty());
+  EXPECT_EQ(resumption.ready(), kMachines);
+}
+
 TEST_F(Pausing, IsRefusedWhileAFeedWaits) {
   for (SimMachine& each : cluster.machines()) each.computer().kill_all();
   for (const char* name : {"m0", "m1", "m2"}) cluster.machine(name).start();

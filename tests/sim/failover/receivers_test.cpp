@@ -2,6 +2,7 @@
 #include "agent/sources/pull.hpp"
 #include "cluster/sky.hpp"
 #include "support/small_run.hpp"
+#include "upgrades/console.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -394,6 +395,29 @@ TEST_F(Receiving, AMachineThatIsDownIsAwaitedWhileItsSuccessorsHoldAllTheirSampl
   expect_whole();
 }
 
+// Bug: 2981
+TEST_F(Receiving, AReceiverThatIsListedAgainWhileItEndsRelievesNoOther) {
+  prepare("abcd");
+  options.sources[kFeed].standby = false;
+  observe();
+  SimMachine& home = head();
+  const std::vector<MachineId> at_home = listeners();
+  home.streams().ending_time = 2s;
+  const auto set_standing = [&](Standing standing) {
+    return cluster.ask({.verb = Verb::set_standing, .machine = home.computer().name(), .standing = standing}, 10s);
+  };
+  const auto listens_at_home = [&] { return std::ranges::count(listeners(), at_home.front()) > 0; };
+  ASSERT_TRUE(set_standing(Standing::drained));
+  ASSERT_TRUE(world.run_until([&] { return !listens_at_home(); }, world.now() + 30s));
+  world.run_for(100ms);
+  ASSERT_TRUE(set_standing(Standing::in_service));
+  world.run_for(200ms);
+  machine(listeners().front()).streams().freeze_receivers(600ms);
+  ASSERT_TRUE(world.run_until(listens_at_home, world.now() + 1500ms));
+  world.run_for(15s);
+  expect_whole();
+}
+
 TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {
   begin("abcde");
   SimMachine& holder = twin();
@@ -437,6 +461,91 @@ TEST_F(Receiving, WhatAStoppedRunKeptIsLoggedToANewOne) {
   const std::string bytes = read(kFeed, rounds);
   EXPECT_EQ(bytes.size(), rounds.count() * kFrameBytes);
   EXPECT_EQ(std::ranges::count(bytes, '\x80'), 0);
+}
+
+// Bugs 712, 761 and 793: the old run's feed may never open again.
+TEST_F(Receiving, TheSkyOfAFeedThatStaysClosedAfterARecoveryIsLoggedToANewRun) {
+  begin("abcde");
+  const std::set<const SimMachine*> hearers{&head(), &twin()};
+  cut_all_power();
+  lose_etcd();
+  int left_off = 0;
+  for (SimMachine& each : cluster.machines()) {
+    if (hearers.contains(&each) || ++left_off > 2) each.start();
+  }
+  world.run_for(2s);
+  const ByteSpan wait = soon(0s, 30s);
+  world.run_for(10s);
+  recover(3);
+  world.run_for(20s);
+  ASSERT_LT(status().logs[kFeed].committed * kFrameBytes, wait.first) << "the feed has not waited";
+  options.machines = 3;
+  ASSERT_TRUE(cluster.submit(graph, options, 60s, "next"));
+  world.run_for(40s);
+  const Rounds rounds{wait.first / kFrameBytes + 1, wait.end / kFrameBytes};
+  const std::string bytes = read(kFeed, rounds);
+  EXPECT_EQ(bytes.size(), rounds.count() * kFrameBytes);
+  EXPECT_EQ(std::ranges::count(bytes, '\x80'), 0);
+}
+
+// Every agent dies, and two stay off. The next recording listens on no machine that hears for the one that waits.
+struct GivingUp : Receiving {
+  void SetUp() override {
+    prepare("abcde");
+    const std::string text = fmt::format(
+        "name = 'sky'\nrate = {}\ndefaults = {{ frame = {}, params.start = {} }}\n"
+        "[[node]]\nname = 'in0'\nstage = 'input'\nreceiver = 'listen {{node}}'\n",
+        kRate, kFrameBytes, cluster.machine("m0").computer().unix_time() / 1s + 2);
+    graph = command.graphs["sky"] = parse_graph(text, "sky.toml", cluster.workload().catalog);
+    observe();
+    holder = &twin();
+    const std::array off{&head(), &member(kFeed, &member(kFeed, 1) == holder ? 2 : 1)};
+    for (SimMachine& each : cluster.machines()) each.computer().kill_all();
+    for (SimMachine& each : cluster.machines()) {
+      if (std::ranges::count(off, &each) == 0 && &each != holder) each.start();
+    }
+    world.run_for(3s);
+    holder->start();  // Another coordinates by now.
+    world.run_for(8s);
+    ASSERT_FALSE(status().logs[kFeed].open);
+    for (MachineId id = 0; id < cluster.plan().machines.size(); ++id) {
+      if (cluster.plan().machines[id].up && !cluster.plan().listing(kFeed, id))
+        graph.nodes[0].machine = cluster.plan().machines[id].name;
+    }
+    ASSERT_NE(graph.nodes[0].machine, "");
+    command.graphs["next"] = graph;
+  }
+  void expect_a_switch_to_log_all_that_waited() {
+    const Round first = held_on(*holder).next(0) / kFrameBytes + 1;
+    switch_runs(command, {.next = {{"sky", "next", graph}}, .at = "now", .gives_up = true});
+    world.run_for(15s);
+    EXPECT_LT(lag(), 300ms);
+    const Rounds rounds{std::max(first, log(kFeed).trimmed), status().logs[kFeed].committed};
+    const std::string bytes = read(kFeed, rounds);
+    EXPECT_EQ(bytes.size(), rounds.count() * kFrameBytes);
+    EXPECT_EQ(std::ranges::count(bytes, '\x80'), 0) << "from byte " << bytes.find('\x80');
+  }
+
+  SimSwitchConsole command{cluster};
+  SimMachine* holder = nullptr;  // Only it has the first of the samples that wait.
+};
+
+// Bug: 2985
+TEST_F(GivingUp, TheOldReceiversSupplyWhatComesWhileTheNewOnesStart) {
+  command.before_order = [this, orders = 0]() mutable {
+    if (orders++ == 0) lose(cluster.machine(graph.nodes[0].machine), soon(0s, 1s));
+  };
+  expect_a_switch_to_log_all_that_waited();
+}
+
+// Bug: 2985
+TEST_F(GivingUp, AMachineThatStandsStillWhileTheNextRunStartsIsAwaited) {
+  command.before_order = [this, orders = 0]() mutable {
+    if (orders++ > 0) return;
+    holder->computer().pause_all();
+    world.after(3s, [this] { holder->computer().resume_all(); });
+  };
+  expect_a_switch_to_log_all_that_waited();
 }
 
 TEST_F(Receiving, ADeletedRunKeepsNoSamples) {

@@ -108,6 +108,14 @@ TEST_P(FullNetworks, UnderOverloadNothingMovesAndStatusSaysHowMuchIsMissing) {
   EXPECT_THAT(called_down, testing::IsEmpty());
 }
 
+TEST_P(FullNetworks, ALongOverloadIsNotBlamedOnTheCoordinator) {
+  start();
+  const Incarnation coordinator = cluster.map().coordinator.incarnation;
+  cap_all(0.5);
+  for (const Time end = world.now() + 12s; world.now() < end; run_for(50ms))
+    ASSERT_EQ(cluster.map().coordinator.incarnation, coordinator) << "at " << to_seconds(world.now());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FullNetworks, testing::Values(1));
 
 }  // namespace

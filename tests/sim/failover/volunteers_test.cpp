@@ -120,7 +120,7 @@ TEST_F(Volunteers, OneThatHasTakenLeaveIsNotAwaited) {
   EXPECT_EQ(flagged(), std::vector{gap});
 }
 
-TEST_F(Volunteers, StatusShowsTheAttendantWhetherTheHeadHasAny) {
+TEST_F(Volunteers, StatusShowsWhetherTheHeadHasAny) {
   begin(1);
   ASSERT_EQ(status().logs[kFeed].receivers.size(), 1);
   EXPECT_EQ(status().logs[kFeed].receivers[0].report.reception, Reception::hearing);

@@ -31,12 +31,12 @@ struct CatchUp : testing::Test {
   std::vector<Member> old_members;
 
   // Without a schedule, the nodes' own speed sets the pace.
-  void start(const char* source, double rate = 1000) {
+  void start(const char* source, double rate = 1000, Round rounds = kForever) {
     if (rate == 0) cluster.workload().round_cost = [](NodeId) { return 500us; };
     cluster.add_machines(7);
     const std::string text = fmt::format(kGraph, source);
     ASSERT_TRUE(cluster.submit(parse_graph(text, "pair.toml", cluster.workload().catalog),
-                               {.clock = {.rate = rate}, .machines = 7}));
+                               {.rounds = rounds, .clock = {.rate = rate}, .machines = 7}));
     world.run_for(500ms);
     old_members = output().tail.ensemble.members;
   }
@@ -83,6 +83,29 @@ TEST_F(CatchUp, AnOutputWhoseMachinesAreGoneIsMadeAgainAsFarAsItsInputGoes) {
   EXPECT_EQ(saved(), 2000 + kDelay);
   EXPECT_TRUE(read_ends_at(2000 + kDelay));
   EXPECT_TRUE(cluster.status()->logs.back().no_copy.empty());
+}
+
+TEST_F(CatchUp, APlainReadWaitsForAsLongAsTheOutputGetsNearerToItsCeiling) {
+  constexpr Round kLast = 60'000;  // Half a minute's work.
+  start(kUnfed, 0, kLast);
+  lose_all();
+  ASSERT_TRUE(world.run_until([&] { return output().least_sure_end() == kLast; }, world.now() + 10s));
+
+  const auto [process, view] = client();
+  std::optional<std::string> failure;
+  bool has_ended = false;
+  process.on_failure = [&](const std::string& message) { failure = message; };
+  auto& reader = process.emplace<ReadClient>(view, 0, Rounds{0, kForever}, false);
+  const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
+    has_ended = !frames;
+    if (frames) reader.next(take);
+  };
+  reader.next(take);
+  world.run_until([&] { return has_ended || failure; }, world.now() + 60s);
+  ASSERT_EQ(failure, std::nullopt);
+  EXPECT_TRUE(has_ended);
+  EXPECT_EQ(reader.position(), kLast);
+  process.kill();
 }
 
 TEST_F(CatchUp, ARestartedHolderHandsOnWhatItHasWithoutItsPartner) {

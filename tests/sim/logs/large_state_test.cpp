@@ -78,6 +78,26 @@ TEST_F(LargeState, OldCheckpointsMakeWayForTheRetention) {
   EXPECT_TRUE(ends(run)) << files();
 }
 
+// As coordinators leave them that each die during a save. Bug: 1909
+TEST_F(LargeState, UnfinishedCheckpointsMakeWayForTheNext) {
+  begin("abc", 12, 1, 80);
+  fill_all(needed_mib + 4);
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().logs.at(kFeed).trimmed > 0; }, world.now() + 10s));
+  const Round safe = status_of(run).checkpoint;
+  for (SimMachine& machine : cluster.machines()) machine.computer().kill_all();
+  const Buffer state(std::string(12 * kMiB, 's'));
+  Round cut = safe;
+  for (std::size_t machine = 0; machine < 3; ++machine) {
+    while (checkpoint_mib(machine) < 24) {
+      const Buffer bundle = Buffer::join(make_bundle(run, {{++cut, kMixer, checksum(state.view()), state}}));
+      drive(machine).plant(CheckpointStore::path_for(run, cut, 0), std::string(bundle.text()));
+    }
+    cluster.machines()[machine].start();
+  }
+  ASSERT_GT(cut, safe + 1) << files();
+  EXPECT_TRUE(ends(run)) << files();
+}
+
 struct LargeStateUnderFaults : LargeState, testing::WithParamInterface<int> {
   Random random{static_cast<std::uint64_t>(GetParam())};
 

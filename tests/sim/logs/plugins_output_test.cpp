@@ -45,6 +45,37 @@ struct PluginsOutput : SmallRun {
     world.run_for(100ms);
     ASSERT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
   }
+  void start_all_but(const std::vector<SimMachine*>& absent) {
+    for (SimMachine& each : cluster.machines()) {
+      each.computer().sickness = {};
+      each.computer().drive().hang(Drive::Hang::nothing);
+      if (std::ranges::count(absent, &each) == 0) each.start();
+    }
+    world.run_for(20s);
+  }
+  void cut_power_and_leave_off(const std::vector<SimMachine*>& absent) {
+    cut_all_power();
+    start_all_but(absent);
+  }
+  // They are saved and read unseen while member 3 lags. After a power cut members 1 and 2 have old disks, the members
+  // in those places stay off, and the stage would give other bytes.
+  void hide_ten_rounds(const std::vector<std::size_t>& absent_places) {
+    observe(9);
+    world.run_for(2s);
+    const std::array old{&member(kOutput, 1).computer().drive(), &member(kOutput, 2).computer().drive()};
+    const std::array snapshots{old[0]->snapshot(), old[1]->snapshot()};
+    std::vector<SimMachine*> absent;
+    for (const std::size_t place : absent_places) absent.push_back(&member(kOutput, place));
+    for (const MachineId id : log(kOutput).tail.ensemble.machines()) machine(id).computer().sickness.report_delay = 10s;
+    member(kOutput, 3).computer().drive().hang(Drive::Hang::writes);
+    ASSERT_TRUE(feed({2000, 2010}));
+    world.run_for(100ms);
+    ASSERT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
+    cut_all_power();
+    for (const std::size_t i : {0, 1}) old[i]->restore(snapshots[i]);
+    Fickle::letter = [](Round round) { return round < kEnd ? '.' : '#'; };
+    start_all_but(absent);
+  }
   void stop() {
     cluster.ask({.verb = Verb::stop}, 1s);
     world.run_for(3s);
@@ -96,9 +127,25 @@ struct PluginsOutput : SmallRun {
   }
 };
 
-TEST_F(PluginsOutput, AmongFiveItIsSavedOnThreeMachinesOfFour) {
+TEST_F(PluginsOutput, AmongFiveItIsSavedOnFourMachinesOfFiveAndKeptOnFour) {
   observe(5);
+  EXPECT_EQ(log(kOutput).tail.ensemble.code, (Code{1, 4, 5}));
+  stop();
+  world.run_for(10s);
+  EXPECT_EQ(log(kOutput).segment_of(0).holders.size(), 4);
+}
+
+// So a tail of four copies that an earlier release left is widened, too.
+TEST_F(PluginsOutput, ItHasFourCopiesWhileOneOfFiveIsDownAndThenFiveAgain) {
+  observe(5);
+  member(kOutput, 1).computer().cut_power();
+  world.run_for(5s);
+  trickle({2000, 2100});
   EXPECT_EQ(log(kOutput).tail.ensemble.code, (Code{1, 3, 4}));
+  bring_all_back();
+  trickle({2100, 2200});
+  EXPECT_EQ(log(kOutput).tail.ensemble.code, (Code{1, 4, 5}));
+  EXPECT_TRUE(read(kOutput) == saved + std::string(200 * kFrameBytes, '.'));
 }
 
 TEST_F(PluginsOutput, ItOutlastsAnyTwoDisksAmongFive) {
@@ -120,6 +167,68 @@ TEST_F(PluginsOutput, ItGoesOnAfterAPowerCut) {
   bring_all_back();
   trickle({2000, 2100});
   EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '.'));
+}
+
+struct AmongSoMany : PluginsOutput, testing::WithParamInterface<std::tuple<std::uint32_t, std::size_t>> {};
+
+TEST_P(AmongSoMany, AfterAPowerCutItGoesOnThoughAHolderStaysOff) {
+  const auto [machines, place] = GetParam();
+  observe(machines);
+  cut_power_and_leave_off({&member(kOutput, place)});
+  Fickle::letter = [](Round round) { return round < kEnd ? '.' : '#'; };
+  trickle({2000, 2100});
+  EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '#'));
+  EXPECT_THAT(status().problems, Not(Contains(HasSubstr("is closed"))));
+}
+
+INSTANTIATE_TEST_SUITE_P(PluginsOutput, AmongSoMany, testing::Combine(testing::Values(5, 6), testing::Values(0, 2)));
+
+TEST_F(PluginsOutput, AfterAPowerCutItGoesOnOnceOneOfTwoAbsentHoldersIsForgottenAsStatusAdvises) {
+  observe(9);
+  const std::string absent = member(kOutput, 2).computer().name();
+  cut_power_and_leave_off({&member(kOutput, 2), &member(kOutput, 3)});
+  expect_closed();
+  EXPECT_THAT(status().problems, Contains(HasSubstr("waits for " + absent + " and ")));
+  EXPECT_THAT(status().problems, Contains(HasSubstr("; `tidelock forget`")));
+  Fickle::letter = [](Round round) { return round < kEnd ? '.' : '#'; };
+  ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = absent, .standing = Standing::forgotten}, 10s));
+  world.run_for(10s);
+  trickle({2000, 2100});
+  EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '#'));
+}
+
+TEST_F(PluginsOutput, FourCopiesGoOnAfterAPowerCutOnceAnAbsentHolderIsForgotten) {
+  observe(5);
+  member(kOutput, 1).computer().cut_power();
+  world.run_for(5s);
+  ASSERT_EQ(log(kOutput).tail.ensemble.code, (Code{1, 3, 4}));
+  SimMachine& absent = member(kOutput, 2);
+  cut_power_and_leave_off({&absent});
+  expect_closed();
+  const std::string name = absent.computer().name();
+  EXPECT_THAT(status().problems, Contains(HasSubstr("waits for " + name + "; `tidelock forget`")));
+  Fickle::letter = [](Round round) { return round < kEnd ? '.' : '#'; };
+  ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::forgotten}, 10s));
+  world.run_for(10s);
+  trickle({2000, 2100});
+  EXPECT_TRUE(read(kOutput) == saved + std::string(100 * kFrameBytes, '#'));
+}
+
+// The one other member that has the rounds is enough to have them taken in.
+TEST_F(PluginsOutput, TwoOldDisksAndALaggardDoNotHideWhatAnAbsentHolderSaved) {
+  hide_ten_rounds({0});
+  EXPECT_EQ(log(kOutput).tail.state, TailState::open);
+  EXPECT_EQ(read(kOutput, {kEnd, kEnd + 10}), std::string(10 * kFrameBytes, '.'));
+}
+
+// Why it must wait: the three that are heard have just what a mere power cut at kEnd would have left them.
+TEST_F(PluginsOutput, TwoOldDisksAndALaggardDoNotReplaceWhatTwoAbsentHoldersHave) {
+  hide_ten_rounds({0, 4});
+  expect_closed();
+  EXPECT_THAT(read(kOutput, {kEnd, kEnd + 10}), Not(HasSubstr("#")));
+  Fickle::letter = [](Round) { return '.'; };
+  bring_all_back();
+  EXPECT_TRUE(read(kOutput, {0, kEnd + 10}) == std::string((kEnd + 10) * kFrameBytes, '.'));
 }
 
 struct WithRecordsOrNot : PluginsOutput, testing::WithParamInterface<bool> {};

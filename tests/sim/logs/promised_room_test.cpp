@@ -147,6 +147,48 @@ TEST_F(PromisedRoom, AFailedRunKeepsAllWhileThereIsRoomAndThenObeysItsRetention)
   EXPECT_THAT(refusal_of("sky", retaining(4)), HasSubstr("its disks filled after it had failed"));
 }
 
+// Bug: 3005
+TEST_F(PromisedRoom, AFailedRunKeepsAllThoughItsDisksAreFullForAMoment) {
+  add("abc", 256);
+  break_the_stage();
+  const RunId sky = record("sky", retaining(4));
+  world.run_for(20s);
+  for (std::size_t machine = 0; machine < 3; ++machine) drive(machine).set_size(24 * kMiB);
+  world.run_for(3s);
+  for (std::size_t machine = 0; machine < 3; ++machine) drive(machine).set_size(256 * kMiB);
+  world.run_for(15s);
+  EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
+  EXPECT_EQ(refusal_of("sky", retaining(4)), "");
+}
+
+// The parameter is whether the machine returns.
+struct OneFullAndOneAway : PromisedRoom, testing::WithParamInterface<bool> {};
+
+// Bug: 3005
+TEST_P(OneFullAndOneAway, AFailedRunWaitsForTheMachineButNotForEver) {
+  add("abc", 256);
+  break_the_stage();
+  const RunId sky = record("sky", {.clock = {.rate = 4}, .retain = 8});
+  world.run_for(20s);
+  switch_off({2});
+  drive(1).set_size(4 * kMiB);
+  world.run_for(60s);
+  EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
+  if (GetParam()) cluster.machines()[2].start();
+  world.run_for(GetParam() ? 60s : 560s);
+  EXPECT_EQ(status_of(sky).logs[kFeed].trimmed == 0, GetParam()) << to_text(status_of(sky));
+  if (GetParam()) return;
+
+  // It can no longer be resumed, so there is nothing to wait for when the disk fills again.
+  drive(1).set_size(256 * kMiB);
+  world.run_for(30s);
+  const Round trimmed = status_of(sky).logs[kFeed].trimmed;
+  drive(1).set_size(4 * kMiB);
+  world.run_for(20s);
+  EXPECT_GT(status_of(sky).logs[kFeed].trimmed, trimmed);
+}
+INSTANTIATE_TEST_SUITE_P(Returns, OneFullAndOneAway, testing::Bool());
+
 // The parameter is the time in ms from when the disks fill until the order is given.
 struct ResumedAsItsDisksFill : PromisedRoom, testing::WithParamInterface<int> {};
 
@@ -199,22 +241,21 @@ TEST_P(RetainedOutput, OfAStoppedRunIsMadeAgainToItsFirstRound) {
   EXPECT_TRUE(read(kOutput) == saved) << to_text(status());
 }
 
-INSTANTIATE_TEST_SUITE_P(Trimming, RetainedOutput, testing::Values(3000, 3100, 3300));
-
 // Bug: 1909
-TEST_F(RetainedOutput, WithAStrideBeyondTheRetentionIsMadeAgainFromItsOldestCheckpointAndTheRestIsNamed) {
+TEST_P(RetainedOutput, WithAStrideBeyondTheRetentionIsMadeAgainToItsFirstRound) {
   start(3, {.retain = 3000, .stride = 100'000});
-  trickle({0, 12'000});
+  trickle({0, 4 * GetParam()});
   world.run_for(5s);
   ASSERT_TRUE(cluster.ask({Verb::stop, cluster.plan().run}, 5s));
   world.run_for(3s);
-  const Round first = cluster.plan().retained.at(0).at(0) + kDelay;
-  ASSERT_LT(first, 11'000U);
-  const std::string saved = read(kOutput, {first, kForever});
+  ASSERT_GT(log(kFeed).trimmed, 4 * GetParam() - 5000);
+  const std::string saved = read(kOutput);
   erase_output();
-  EXPECT_TRUE(read(kOutput, {first, kForever}) == saved) << to_text(status());
-  EXPECT_THAT(status().problems, testing::Contains(testing::HasSubstr("lost")));
+  EXPECT_TRUE(read(kOutput) == saved) << to_text(status());
+  EXPECT_THAT(status().problems, testing::IsEmpty());
 }
+
+INSTANTIATE_TEST_SUITE_P(Trimming, RetainedOutput, testing::Values(3000, 3100, 3300));
 
 }  // namespace
 }  // namespace tidelock::sim

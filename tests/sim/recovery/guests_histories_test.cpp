@@ -1,5 +1,6 @@
 // A host whose history forks, and what becomes of its guest. Bugs 1202 and 1271.
 #include "client/guest_planner.hpp"
+#include "client/rerun_planner.hpp"
 #include "support/histories.hpp"
 
 namespace tidelock::sim {
@@ -157,6 +158,84 @@ TEST_F(AGuestsHost, WhoseForcedSealIsUndoneKeepsItsGuest) {
   meet();
   expect_guest_to_go_on(600);
 }
+
+// In a backup the guest makes rounds, and its host is deleted. Then the original disks bring the host back.
+// The parameter is whether the host had been stopped before the backup. Bug: 2241
+struct AGuestOfABackup : AGuestsHost, testing::WithParamInterface<bool> {
+  using Disks = std::vector<Drive::Image>;
+  Disks original;
+
+  Disks copy_disks() {
+    cut_all_power();
+    Disks disks;
+    for (SimMachine& each : cluster.machines()) disks.push_back(each.computer().drive().snapshot());
+    return disks;
+  }
+  void start_with(const Disks& disks) {
+    cut_all_power();
+    auto disk = disks.begin();
+    for (SimMachine& each : cluster.machines()) each.computer().drive().restore(*disk++);
+    meet();
+  }
+  void go_back_to_the_backup() {
+    order(Verb::stop, "pair");
+    feed_host({kCommon, 600}, 'a');
+    if (GetParam()) order(Verb::stop, "sky");
+    world.run_for(3s);
+    const Disks backup = copy_disks();
+    const Etcd::Image etcd = world.etcd().snapshot();
+    meet();
+    ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = id_of("sky"), .name = "burst", .span = {0, 100}}, 10s));
+    original = copy_disks();
+    cluster.restore_etcd(etcd);
+    start_with(backup);
+    resume();
+    world.run_for(10s);
+  }
+  void delete_the_host_and_bring_it_back() {
+    for (const char* name : {"pair", "sky"}) order(Verb::stop, name);
+    world.run_for(3s);
+    order(Verb::remove, "sky");
+    start_with(original);
+    ASSERT_EQ(input_of("sky"), input('a', 600));
+  }
+};
+
+TEST_P(AGuestOfABackup, FollowsTheHostThatHasAllItsInput) {
+  go_back_to_the_backup();
+  delete_the_host_and_bring_it_back();
+  EXPECT_EQ(status_of("pair").options.guest->host, id_of("sky"));
+  world.run_for(20s);
+  EXPECT_TRUE(outputs() == std::set{output_for(input('a', 600))}) << to_text(status_of("pair"));
+}
+
+TEST_P(AGuestOfABackup, IsAuditedFromTheInputOfTheHostThatIsBack) {
+  go_back_to_the_backup();
+  delete_the_host_and_bring_it_back();
+  const Status guest = status_of("pair");
+  const std::optional<Status> host = cluster.ask({.run = guest.options.guest->host}, 10s);
+  ASSERT_TRUE(host);
+  const Original source{guest, graph, with_shared_feeds(guest, *host)};
+  const RunOptions audit = plan_reruns(source, graph, {.audit = true, .at_once = 1}).at(0);
+  EXPECT_EQ(audit.rerun->cuts.at(0), 0U);
+  EXPECT_GE(audit.rounds, 600U);
+  ASSERT_TRUE(cluster.submit(graph, audit, 10s, "audit"));
+  world.run_for(10s);
+  const Status verdict = status_of("audit");
+  EXPECT_EQ(verdict.state, RunState::done) << to_text(verdict);
+  EXPECT_FALSE(verdict.findings.first);
+  EXPECT_FALSE(verdict.findings.compared == Compared{});
+}
+
+TEST_P(AGuestOfABackup, DoesNotFollowAHostThatLacksSome) {
+  go_back_to_the_backup();
+  resume_host();
+  feed_host({600, 601}, 'b');
+  delete_the_host_and_bring_it_back();
+  EXPECT_NE(status_of("pair").options.guest->host, id_of("sky"));
+}
+
+INSTANTIATE_TEST_SUITE_P(HostStopped, AGuestOfABackup, testing::Bool());
 
 // Bug: 1943
 struct AGuestWhoseMachinesMissAForcedSeal : AGuestsHost {

@@ -88,6 +88,56 @@ TEST_P(AMissedOrder, KeepsItsRoundsThoughTheOtherHistoryHasTrimmedThem) {
 INSTANTIATE_TEST_SUITE_P(PinFedAndEmptied, AMissedOrder,
                          testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
 
+// Each wing pins rounds that the other trims, so one becomes a fork with the same input. Then etcd goes back to when
+// that history was the run. The parameters: whether there is a feed, and whether the run is deleted. Bug: 1985
+struct AForkOfTrims : Wings, testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(AForkOfTrims, OutlastsAnEtcdFromBeforeItAndNoRoundIsLost) {
+  const auto [is_fed, is_deleted] = GetParam();
+  const LogId output = is_fed ? kOutput : 0;
+  if (!is_fed) do_without_a_feed();
+  options = {.clock = {Pacing::greedy, 100}, .retain = 300, .machines = 6, .stride = 100};
+  cluster.add_machines(6);
+  resume();
+  options.machines = 2;
+  if (is_fed) {
+    ASSERT_TRUE(feed({0, 4000}, frames({0, 4000}, 'c')));
+    for (const Group& wing : {Group{"m0", "m1", "m3", "m4"}, all()}) leave_on(wing);
+  }
+  order(Verb::stop, "pair");
+  world.run_for(3s);
+  snapshot = world.etcd().snapshot();
+  const auto pin_and_trim = [&](Rounds span) {
+    pin(span);
+    resume();
+    EXPECT_TRUE(world.run_until([&] { return log(output).trimmed > 2500; }, world.now() + 60s));
+    order(Verb::stop, "pair");
+    return read(output, span);
+  };
+  leave_on(east);
+  const std::string of_the_east = pin_and_trim({1400, 1500});
+  const Etcd::Image etcd_of_the_east = world.etcd().snapshot();
+  turn_to_the_west();
+  const std::string of_the_west = pin_and_trim({1900, 2000});
+  meet();
+  ASSERT_EQ(names().size(), 2U);
+  if (is_deleted) {
+    ASSERT_TRUE(cluster.ask({.verb = Verb::unpin, .run = id_of("pair"), .name = "burst"}, 10s));
+    order(Verb::remove, "pair");
+    world.run_for(5s);
+  }
+
+  lose_etcd(etcd_of_the_east);
+  recover(6);
+  world.run_for(30s);
+  EXPECT_EQ(names().size(), is_deleted ? 1U : 2U);
+  EXPECT_TRUE(std::ranges::count(read_each(output, {1400, 1500}), of_the_east) > 0);
+  EXPECT_TRUE(is_deleted || std::ranges::count(read_each(output, {1900, 2000}), of_the_west) > 0);
+  for (const std::string& name : names())
+    EXPECT_THAT(status_of(name).problems, testing::Each(testing::HasSubstr("the disks disagree"))) << name;
+}
+INSTANTIATE_TEST_SUITE_P(FedAndDeleted, AForkOfTrims, testing::Combine(testing::Bool(), testing::Bool()));
+
 // The west has trimmed beyond the end of the east's output, which a pin keeps. Bug 1302.
 TEST_F(Wings, OutputThatIsMadeAgainAfterAnotherHistoryHasTrimmedItHasTheSameBytes) {
   do_without_a_feed();

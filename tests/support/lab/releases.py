@@ -39,8 +39,14 @@ class ReleaseLab(Lab):
                           "--name", name, "--dir", self.root / name, "--listen", self.addresses[name],
                           "--no-receivers"])
         if f"{name}-receivers" not in self.procs:
-            self.start(f"{name}-receivers",
-                       ["env", f"PORT={self.ports[name]}", T, "receivers", "--dir", self.root / name])
+            self.restart_receivers(name)
+
+    def restart_receivers(self, name: str) -> None:
+        if service := self.procs.get(f"{name}-receivers"):
+            service.terminate()
+            service.wait()
+        self.start(f"{name}-receivers",
+                   ["env", f"PORT={self.ports[name]}", self.program, "receivers", "--dir", self.root / name])
 
     def switch_off(self, name: str) -> list[str]:
         """Gives the others."""

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """docs/archive.md, `export --follow`. A run trims while its exporter's command fails, and while the exporter is dead.
-Its spans still join up to all of the run, and nothing is held afterwards.
+Its spans still join up to all of the run, a recording's also by `import`, and nothing is held afterwards.
 
 It exports a guest; or in the case `outputs` only that guest's outputs, and in the case `recording` its host."""
 # Cases: outputs, recording
@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from support.lab import T, status, tl, until
-from support.lab.guests import GuestLab, frames
+from support.lab.guests import GuestLab, frames, two_paths
 
 CASE = sys.argv[1] if sys.argv[1:] else "guest"
 RUN = "sky" if CASE == "recording" else "core"
@@ -65,6 +65,16 @@ with GuestLab() as c:
     assert joined == (frames(0, last) if CASE == "recording" else
                       c.must("read", "--run", "twin", "out", "--follow", "--to", last))
     assert c.pins("sky") == c.pins("core") == []
+
+    if CASE == "recording":
+        assert b"no archive has rounds 2000 up to 3000" in c("import", taken()[1], taken()[3]).stderr
+        c.must("import", *reversed(taken()[1:]), "--name", "back")
+        assert c.must("read", "--run", "back", *LOG) == frames(EVERY, last)
+        for host in "back", "sky":  # That one has trimmed all but its last rounds.
+            c.must("submit", c.file(f"of-{host}", two_paths(64)), "--feeds-of", host,
+                   "--from", last - 200, "--to", last)
+        again, first = (c.must("read", "--run", f"of-{host}", "out", "--follow") for host in ("back", "sky"))
+        assert again == first != b""
 
     second = taken()[1]
     assert tl("read", "--archive", second, *LOG, "--to", 2001).returncode == 2

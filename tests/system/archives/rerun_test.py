@@ -1,6 +1,7 @@
 """A run is audited, replayed and pinned where it lies."""
 # Cores: 1
 import datetime
+import json
 import os
 import re
 import signal
@@ -131,6 +132,8 @@ class Reruns(Nights):
             done = self.attempt("audit", "--plugin", plugin, "--at-once", 2)
             self.assertEqual((done.returncode, done.stdout.decode().splitlines()[:1]),
                              (1, [f"different: node suspect is the first to differ, in round {planted}"]), done.stderr)
+        verdict = json.loads(self.attempt("audit", "--plugin", plugin, "--json").stdout)
+        self.assertEqual((verdict["identical"], verdict["node"], verdict["round"]), (False, "suspect", planted))
         self.assertEqual(self.audit("--plugin", plugin, "--to", 4000)[0], "identical")
 
     def test_a_checkpoint_between_two_pieces_that_cannot_be_had_hides_no_difference(self):

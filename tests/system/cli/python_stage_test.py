@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import subprocess
 import sys
 import tempfile
 import unittest
@@ -100,6 +101,19 @@ class PythonStage(unittest.TestCase):
             (self.folder / "bad.py").write_text(text)
             with self.assertRaisesRegex(BadInput, words):
                 build_plugin(self.folder / "bad.py")
+
+    def test_a_shell_builds_one_too(self):
+        def build(name):
+            return subprocess.run([sys.executable, "-m", "tidelock", self.folder / name], cwd=BUILD / "python",
+                                  capture_output=True, text=True)
+
+        (self.folder / "shell.py").write_text(STAGES)
+        graph = Graph("g", plugins=[build("shell.py").stdout.strip()], frame=16)
+        graph.output("out", graph.node("sum", "total", graph.node("dish", "input")), frame=32)
+        self.assertEqual(graph.reference("out", 1, synthetic=1, dtype=np.int64).tolist(), [[1] * 4])
+        missing = build("none.py")
+        self.assertEqual(missing.returncode, 2)
+        self.assertRegex(missing.stderr, "^.*No such file.*none.py.*$")
 
 
 if __name__ == "__main__":

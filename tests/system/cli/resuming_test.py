@@ -33,6 +33,25 @@ class Resuming(Nights):
         self.graph.write_text(GRAPH + "# The second night.\n")
         self.assert_resumes("--rate", "max", "--pacing", "greedy")
 
+    def test_options_that_are_left_out_stay_as_they_were(self):
+        def options():
+            return next(line for line in self.call("status").decode().splitlines() if line.startswith("options: "))
+        given = "--retain 4000 --rate 500 --latency 0.05 --pacing greedy --bridge 90s --checkpoint-every 250 --fixed-heads"
+        self.call("submit", self.graph, *given.split())
+        self.feed(0, 1000)
+        self.call("stop")
+        self.assertIn("it goes on with --retain 4000", self.attempt("submit", self.graph).stderr)
+        self.assertEqual(options(), "options: " + given)
+        self.assert_resumes("--retain", "all", "--rate", "max", "--fixed-heads=false")
+        self.assertEqual(options(), "options: --retain all --rate max --pacing greedy --bridge 90s --checkpoint-every 250")
+
+    def test_a_run_like_another_goes_on_with_its_own_options(self):
+        self.call("submit", self.graph, "--name", "first", "--retain", 4000)
+        self.call("submit", "--like", "first", "--name", "second", "--retain", "all")
+        self.call("stop", "--run", "second")
+        self.call("submit", "--like", "first", "--name", "second")
+        self.assertIn(b"options: --retain all", self.call("status", "--run", "second"))
+
     def test_a_run_that_failed_goes_on(self):
         def has_failed():
             status = self.status()
@@ -60,7 +79,7 @@ class Resuming(Nights):
     def test_giving_up_retention_leaves_what_was_kept_fit_to_export(self):
         self.call("submit", self.graph, "--retain", 4000)
         self.feed_until_trimmed(6000, first=1000)
-        self.call("submit", self.graph)
+        self.call("submit", self.graph, "--retain", "all")
         self.feed(6000, 10_000)
         self.await_saved(10_000)
         self.call("stop")

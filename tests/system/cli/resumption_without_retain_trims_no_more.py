@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Promise (S10): without `--retain`, or once it is left out, nothing more is deleted.
+"""Promise (S10): without `--retain`, or once it is `all`, nothing more is deleted.
 
-`tidelock run --retain 4000` is killed, and its folder loses etcd. The run is resumed without `--retain`, to keep what is left. Often more rounds are
+`tidelock run --retain 4000` is killed, and its folder loses etcd. The run is resumed with `--retain all`, to keep what is left. Often more rounds are
 deleted first. With `with-etcd` the folder is whole, and none are.
 
 `run` (cli/observe/run.cpp) gives its order before the agents start only if etcd has the run. Otherwise the recovery lets the run go on under the old retention."""
@@ -20,5 +20,5 @@ with Lab() as c:
     for attempt in range(15):  # It is a race, so each try has a copy of the folder.
         c.at = ["--dir", str(c.root / "try")]; copy(c.dir, c.at[1])
         if "with-etcd" not in sys.argv: shutil.rmtree(c.root / "try" / "etcd")
-        r = c("run", c.graph, "--rounds", end + 10000); need(r.returncode == 0, said(r))
+        r = c("run", c.graph, "--retain", "all", "--rounds", end + 10000); need(r.returncode == 0, said(r))
         if first() != before: print(f"try {attempt}: the output began at round {before}, and now at {first()}"); sys.exit(1)

@@ -55,6 +55,10 @@ with ReleaseLab() as c:
     assert stored() == paused, "an agent has written during the pause"
     refuses(["pause", "--undo", "--wait", 2], "wire version mismatch")
 
+    if CASE == "back":
+        need(etcdctl(c, "put", "/tidelock/cluster", "noise").returncode == 0, "put")
+        assert until(lambda: b"noise" not in etcdctl(c, "get", "/tidelock/cluster").stdout), "it was not put back"
+
     c.program = old if CASE == "back" else new
     if CASE == "key":
         for _ in range(2):

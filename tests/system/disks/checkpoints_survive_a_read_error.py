@@ -39,6 +39,6 @@ with Lab() as c:
     until(lambda: not any(cuts().values()), 5); outage.unlink(missing_ok=True); print("once the disk reads again:", cuts())
     power_off(c, c.machines)
     for m in c.machines: c.agent(m)
-    r = c("submit", c.graph, "--rate", "max", "--rounds", 2 * N, timeout=15); print("submit:", r.returncode, said(r))
+    r = c("submit", c.graph, "--rate", "max", "--retain", "all", "--rounds", 2 * N, timeout=15); print("submit:", r.returncode, said(r))
     went_on = until(lambda: c.saved() >= 2 * N, 30); print(f"saved {c.saved()} of {2 * N};", (c.status() or {}).get("problems"))
     sys.exit(int(not went_on))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""checker/promises/PROMISES.md, S10 and S4: once `--retain` is left out, nothing more is deleted. N2: submitting a stopped run resumes it.
+"""checker/promises/PROMISES.md, S10 and S4: once `--retain` is `all`, nothing more is deleted. N2: submitting a stopped run resumes it.
 
 A command whose request is held up in the network asks again after 3 s, on a new connection, and exits 0. The first copy arrives later, and is carried out too, after the operator's next order.
 Here `submit --retain 500` is followed by a plain `submit`, and 5,000 rounds are then fed. The late copy brings the retention back, and they are deleted.
@@ -56,7 +56,7 @@ with Lab() as c:
     interrupted = sys.argv[-1].startswith("interrupted")
     if interrupted: need(until(lambda: held, 20), "the first order"); c.sig("victim", signal.SIGINT)
     need((victim[0].wait(60) != 0) == interrupted and held, "the first order")
-    need(c(*submit).returncode == 0, "the second order"); print("the second order has exited 0, and the run is", c.status()["state"])
+    need(c(*submit, "--retain", "all").returncode == 0, "the second order"); print("the second order has exited 0, and the run is", c.status()["state"])
     release.set(); time.sleep(1)
     for at in range(100, 5000, 700): feed(c, data[at * F:(at + 700) * F], at); time.sleep(.5)
     until(lambda: c.status()["inputs"][0]["first"] > 0, 5); x, r = c.status(), c("read", "dish", "--feed")

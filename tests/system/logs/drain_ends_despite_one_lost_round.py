@@ -15,7 +15,9 @@ with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rate", "max", "--rounds", 6000).returncode == 0, "submit"); feed(c, os.urandom(6000 * F), 0)
     need(until(lambda: (x := c.healthy()) and x["state"] == "done", 60), "not done"); time.sleep(2)
     if "sound" not in sys.argv:
+        for m in c.machines: c.sig(m, signal.SIGSTOP)  # Or the scrub may mend one copy from the next before that is damaged.
         for m in c.machines: flip(log_files(c.root / m)[0], 100 * (F + 8) + 50)
+        for m in c.machines: c.sig(m, signal.SIGCONT)
         need(c("read", "--feed", "dish").returncode == 1, "the round is still there")
     c.agent("m3"); time.sleep(5); r = c("drain", "m0", timeout=40)
     print("drain:", r.returncode, said(r)[-50:], "problems:", c.status()["problems"], "bytes on m3:", bytes_in(log_files(c.root / "m3")))

@@ -10,18 +10,19 @@ from support.lab import *
 
 def machine(name): return next((m for m in (c.status() or {}).get("machines", []) if m["name"] == name), {})
 def first_files(m): return [f for f in log_files(c.root / m) if int(f.name.split("-")[2].split(".")[0]) <= 100 and f.stat().st_size > 0]
-def until_lost(): return until(lambda: c("read", "--feed", "dish", "--to", 1000) and "has lost every copy" in str((c.status() or {}).get("problems")), 90)
+def is_lost():
+    decay([f for m in everyone for f in first_files(m)], frames[100 * F:][:F])
+    return c("read", "--feed", "dish", "--to", 1000) and "has lost every copy" in str((c.status() or {}).get("problems"))
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rate", "max").returncode == 0, "submit")
-    need(until(c.healthy, 60), "not healthy"); feed(c, os.urandom(1000 * F), 0); need(until(c.healthy, 60), "not healthy")
+    need(until(c.healthy, 60), "not healthy"); feed(c, frames := os.urandom(1000 * F), 0); need(until(c.healthy, 60), "not healthy")
     later = ["m3", "m4", "m5"]; [c.agent(m) for m in later]
     need(until(lambda: (x := c.healthy()) and len(x["inputs"][0]["machines"]) == 6, 90), "the feed has not spread"); feed(c, os.urandom(1000 * F), 1000)
     need(c("stop").returncode == 0 and until(c.healthy, 90), "stop")
     # A busy host may have had the first rounds copied to other machines.
     everyone = c.machines + later; need(drained := next((m for m in reversed(everyone) if not first_files(m)), None), "all have the first rounds")
-    for m in everyone: [flip(f, 100 * (F + 8) + 50) for f in first_files(m) if f.stat().st_size > 101 * (F + 8)]
-    need(until_lost(), "the round is still there")
+    need(until(is_lost, 90), "the round is still there")
     away = [m for m in everyone if m != drained][2:]; power_off(c, [drained, *away])
     need(until(lambda: c("drain", drained, timeout=3) and machine(drained).get("drained"), 60), "not drained")
     c.start(drained); need(until(lambda: machine(drained).get("up"), 60), "it is not back")

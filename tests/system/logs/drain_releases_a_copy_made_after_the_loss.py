@@ -7,9 +7,20 @@ It has nothing of the lost round, so it can be drained once m2 is back. The dama
 import os
 import sys
 
-from support.lab import F, Lab, bytes_in, feed, flip, log_files, need, said, until
+from support.lab import F, Lab, bytes_in, decay, feed, log_files, need, said, until
 
 ROUNDS, LOST, RECORD = 1000, 100, F + 8
+
+
+def copies():
+    return [file for m in c.machines for file in log_files(c.root / m)
+            if file.name.endswith("-0.log") and bytes_in([file]) > (LOST + 1) * RECORD]
+
+
+def is_lost():
+    decay(copies(), frames[LOST * F:][:F])
+    return c("read", "--feed", "dish") and "has lost every copy" in str(c.status())
+
 
 with Lab() as c:
     frames = os.urandom(ROUNDS * F)
@@ -17,11 +28,9 @@ with Lab() as c:
     need(c("submit", c.graph, "--machines", 3, "--rate", "max", "--rounds", ROUNDS).returncode == 0, "submit")
     feed(c, frames, 0)
     need(until(lambda: (x := c.healthy()) and x["state"] == "done", 60), "not done")
-    damaged = [file for m in c.machines for file in log_files(c.root / m)
-               if file.name.endswith("-0.log") and file.stat().st_size > (LOST + 1) * RECORD]
-    for file in damaged:
-        flip(file, LOST * RECORD + 50)
-    need(until(lambda: c("read", "--feed", "dish") and "has lost every copy" in str(c.status()), 90), "it is not lost")
+    need(until(is_lost, 90), "it is not lost")
+    damaged = copies()
+    assert len(damaged) >= len(c.machines), "a damaged copy has been deleted"
     c.agent("m3")
     c.kill("m2")
     need(until(lambda: bytes_in(log_files(c.root / "m3")) >= (ROUNDS - 1) * RECORD, 90), "m3 has no copy")

@@ -20,7 +20,7 @@ with Lab() as c:
         for path in log_files(c.root / m, 1): path.unlink()
     for m in c.machines: c.start(m)
     need(until(lambda: (x := c.status()) and "being computed again" in str(x["problems"])), "it is not computed again")
-    r = c("submit", c.graph, "--rounds", N if sys.argv[1:] == ["same"] else N // 2, timeout=60); need(r.returncode == 0, r.stderr)
+    r = c("submit", c.graph, "--rounds", N if sys.argv[1:] == ["same"] else N // 2, "--rate", 2000, timeout=60); need(r.returncode == 0, r.stderr)
     ok = until(lambda: (x := c.healthy()) and x["state"] == "done", 60); x = c.status(); print(x["state"], x["problems"])
     r = c("read", "out", timeout=20); print(f"read: rc={r.returncode}, {len(r.stdout) // F} of {N} rounds", said(r))
     sys.exit(int(not ok or r.stdout != before))

@@ -20,6 +20,9 @@ add_test([[odd (name), "quoted"]] sh -c "echo odd >> ../ran; echo it went wrong;
 add_test(skipped sh -c "echo skipped >> ../ran; exit 77")
 set_tests_properties(skipped PROPERTIES SKIP_RETURN_CODE 77)
 """
+SLOW_TEST = """
+add_test(slow sh -c "sleep 2; echo slow >> ../ran")
+"""
 
 
 class Stages(unittest.TestCase):
@@ -56,6 +59,13 @@ class Stages(unittest.TestCase):
         again = {"build-program", "odd", "build-asan", "run-asan", "build-live", "run-live"}
         self.assertEqual(self.check("failed")[:2], (0, again))
         self.assertEqual(self.check("failed")[:2], (0, set()))
+
+    def test_nothing_is_compiled_while_the_scripts_run(self):
+        (self.root / "build/CTestTestfile.cmake").write_text(SLOW_TEST)
+        code, _, said = self.check()
+        self.assertEqual(code, 0, said)
+        order = (self.root / "ran").read_text().split()
+        self.assertEqual(set(order[:order.index("slow")]) - {"lint-text"}, {"build-program"})
 
     def test_one_stage_is_run_with_what_it_needs(self):
         self.assertEqual(self.check("run-unit")[:2], (0, {"build-program", "build-unit", "run-unit"}))

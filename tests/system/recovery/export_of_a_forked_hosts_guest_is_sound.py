@@ -45,6 +45,11 @@ with GuestLab() as c:
     need(until(lambda: c("read", "--feed", "dish", "--run", "sky", "--from", 1000).stdout == other, 60), "the host")
     need(until(lambda: status(c, "core") and c("read", "out", "--run", "core").returncode == 0, 60), "the guest")
 
+    for fork in (name for name in run_names(c) if name.startswith("sky-fork")):
+        for refused in (c("export", c.root / "spans", "--run", fork, "--follow"),
+                        c("switch", "--at", "now", "--next", fork, "next", c.root / "sky.toml")):
+            assert refused.returncode == 2 and f"run {fork} is a fork" in said(refused), refused
+
     export = c("export", c.root / "archive", "--run", "core", "--quick")  # A large one is not run again either.
     print("runs:", runs(c), "export:", export.returncode, said(export))
     if export.returncode != 0:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Promise 2, and docs/runs.md: "Where both histories stopped or submitted a run, the later order stands." By the book: restore a snapshot, start all
-the machines, and `recover` with all of them. After the snapshot the run had been resumed without --retain, to keep everything. Three machines that
+the machines, and `recover` with all of them. After the snapshot the run had been resumed with --retain all, to keep everything. Three machines that
 missed that boot first, and the run's source feeds them the same bytes again. The real history becomes a fork, is found to have the same input, and
 is deleted without a word. Its order goes with it: the old --retain is back, and deletes acknowledged input and saved output.
 MODE=stop: the order was `stop`, and the run is running again. Needs etcdctl."""
@@ -19,7 +19,7 @@ with Lab() as c:
     for m in rack: c.sig(m, signal.SIGKILL)  # one rack loses power, and the other goes on
     for m in rack: c.kill(m)
     then = acked(c); need(until(lambda: c.saved() > then + 4000), "the rest did not go on")
-    need((c("stop") if stop else c("submit", c.graph, "--synthetic", 1)).returncode == 0, "the order"); end = acked(c)
+    need((c("stop") if stop else c("submit", c.graph, "--synthetic", 1, "--retain", "all")).returncode == 0, "the order"); end = acked(c)
     for name in list(c.procs): c.sig(name, signal.SIGKILL)
     for name in list(c.procs): c.kill(name)
     shutil.rmtree(c.root / "etcd"); need(etcdctl(c, "snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd").returncode == 0, "restore")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pin keeps its span, and outlasts a recovery. Once --retain is left out, nothing more is deleted.
+"""A pin keeps its span, and outlasts a recovery. Once --retain is `all`, nothing more is deleted.
 
 A run with --retain is under way on seven machines. While five are off, the operator pins a span, or with `retain`
 lifts the retention. A power cut takes etcd. The five come back, one of the other two is old, and the last boots late.
@@ -33,7 +33,9 @@ with Lab() as c:
     c.sig("etcd", signal.SIGSTOP)  # So that none of them hears of another's end.
     power_off(c, gone)
     c.sig("etcd", signal.SIGCONT)
-    order = ["submit", c.graph] if "retain" in sys.argv else ["pin", "--from", 1000, "--to", 2000, "--name", "burst"]
+    order = ["submit", c.graph, "--retain", "all"]
+    if "retain" not in sys.argv:
+        order = ["pin", "--from", 1000, "--to", 2000, "--name", "burst"]
     need(until(lambda: c(*order).returncode == 0, 60), "the order")
 
     power_off(c)

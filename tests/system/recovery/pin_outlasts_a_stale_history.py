@@ -2,7 +2,7 @@
 """Promises 2 and 5, and docs/runs.md: "A pin stays unless a history that knew of it has let it go." With every disk intact, and by the book: restore a
 snapshot, start all the machines, feed nothing, and `recover` with all of them. Three machines that missed the pin boot first, go on computing from
 the input that is logged, and trim as --retain says. The recovery takes their trim for the run's, and the pinned input and output are given up.
-Status is clean, and still lists the pin. MODE=retain: instead of the pin, the run was resumed without --retain. Needs etcdctl."""
+Status is clean, and still lists the pin. MODE=retain: instead of the pin, the run was resumed with --retain all. Needs etcdctl."""
 # Bug: 171
 # Cases: MODE=retain
 import sys
@@ -26,7 +26,7 @@ with Lab() as c:
     for m in rack: c.kill(m)
     for m in rest: c.sig(m, signal.SIGCONT)
     # The graph races to catch up, so a span counts only if it was still whole when the order took effect.
-    r = c("submit", c.graph) if os.environ.get("MODE") == "retain" else None
+    r = c("submit", c.graph, "--retain", "all") if os.environ.get("MODE") == "retain" else None
     while True:
         a = until(c.saved) + 5000; span = ["--from", a, "--to", a + 1000]; need(a < N - 20000, "too slow")
         if os.environ.get("MODE") == "retain" or b"were trimmed" not in (r := c("pin", *span, "--name", "burst")).stderr: break

@@ -4,9 +4,9 @@
 By default the power fails, etcd is lost, and the head stays off after `recover`. With `follower` another does.
 `copies`: one of four whole copies stays off after a power cut. `two`: only two of five machines are left.
 `etcd`: the head dies while etcd is down. With `receiver` or `agent`, that is killed while two machines wait.
-`late`: that agent returns only after the feed has opened elsewhere."""
+`late`: that agent returns only after the feed has opened elsewhere. `at-once`: as `receiver`, at any moment."""
 # Bug: 1965
-# Cases: follower, standby, copies, two, etcd, receiver, agent, late
+# Cases: follower, standby, copies, two, etcd, receiver, agent, late, at-once
 import os
 import shutil
 import signal
@@ -16,6 +16,7 @@ from pathlib import Path
 
 from support.lab import (PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, flagged_rounds, need, ok,
                          power_off, steady, until, write_graph)
+from support.lab.digitiser import first_unkept
 
 CASE = sys.argv[1] if sys.argv[1:] else "head"
 HOLD = 2
@@ -28,6 +29,16 @@ def listens(name):
 def send_for(seconds):
     end = digitiser.sent + seconds * PER_SECOND
     need(until(lambda: digitiser.sent >= end, 60), "the digitiser stands still")
+
+
+def await_last_second():
+    """A second dies with its receiver until 64 packets of the next have come. Says how many have been sent by now."""
+    def look():
+        receivers = dish(c).get("receivers", [])
+        kept = [each["unlogged"][1] for each in receivers if each["machine"] == head and each["unlogged"]]
+        return (sent := digitiser.sent) <= max(kept, default=0) + PER_SECOND and sent
+    assert (sent := until(look)), "the receiver holds back more than a second"
+    return sent
 
 
 with Lab() as c:
@@ -44,7 +55,7 @@ with Lab() as c:
     need(before := steady(c) if has_standby else until(lambda: dish(c)), "no standby")
     head, *followers = before["machines"]
     first = before["acked"]
-    if CASE in ("two", "receiver", "agent", "late", "etcd"):
+    if CASE in ("two", "receiver", "agent", "late", "etcd", "at-once"):
         away = ["etcd", head] if CASE == "etcd" else followers[1:]
         power_off(c, away)
     else:
@@ -63,8 +74,8 @@ with Lab() as c:
         first = digitiser.sent
     send_for(4 * HOLD)
     unheard = range(0)
-    if CASE in ("receiver", "agent"):
-        died = digitiser.sent
+    if CASE in ("receiver", "agent", "at-once"):
+        unkept = first_unkept(digitiser.sent) if CASE == "at-once" else await_last_second() - PER_SECOND
         if CASE == "agent":
             c.kill(head)
         else:
@@ -74,12 +85,12 @@ with Lab() as c:
             c.start(head)
         assert until(lambda: dish(c).get("source_pid") not in (None, 0, before["source_pid"]), 30), "no new receiver"
         send_for(2)
-        unheard = range(died - PER_SECOND, digitiser.sent)
+        unheard = range(unkept, digitiser.sent)
         send_for(2 * HOLD)
     if CASE != "etcd":
         need(until(lambda: dish(c))["acked"] < digitiser.sent - 3 * HOLD * PER_SECOND, "the feed has not waited")
     if CASE == "late":
-        died = digitiser.sent
+        died = await_last_second()
         c.kill(head)
         for name in away:
             c.start(name)

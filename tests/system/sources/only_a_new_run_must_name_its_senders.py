@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A new run whose receiver names no sender is refused. One that the cluster has already, as an earlier release would
-have stored it, goes on hearing, and can be resumed."""
+have stored it, goes on hearing, and is resumed once it names one."""
 # Bug: 839
 import os
 
@@ -17,9 +17,13 @@ with Lab() as c:
     del os.environ["TIDELOCK_SENDER"]
     digitiser = Digitiser(c)
     assert until(lambda: dish(c).get("acked", 0) > 1500, 60), c.status()["problems"]
+    ok(c("submit", c.graph, "--machines", 3))
     ok(c("stop"))
+    refused = c("submit", c.graph, "--machines", 3)
+    assert refused.returncode == 2 and "add --sender HOST" in said(refused), said(refused)
+    assert c("submit", c.graph, "--name", "next").returncode == 2
+    write_graph(c, RECEIVE.replace("127.0.0.1", "0.0.0.0") + " --sender 127.0.0.1")
     ok(c("submit", c.graph, "--machines", 3))
     sent = digitiser.sent
     assert until(lambda: dish(c).get("acked", 0) > sent + 3000, 60), c.status()["problems"]
     assert not flagged_rounds(c, sent + 2500)
-    assert c("submit", c.graph, "--name", "next").returncode == 2

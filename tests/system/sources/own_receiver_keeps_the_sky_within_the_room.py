@@ -10,6 +10,7 @@ import subprocess
 import sys
 
 from support.lab import (FRAME, PER_SECOND, Digitiser, Lab, T, dish, flagged_rounds, need, ok, until)
+from support.lab.digitiser import first_unkept
 
 HOLD, MIB = 2, 1 << 20
 SMALL_DISK = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=258m none "$TMPDIR" && exec "$@"', "sh"]
@@ -53,7 +54,7 @@ with Lab() as c:
         c.sig(name, signal.SIGCONT)
     if "killed" in sys.argv:
         need(until(lambda: said().count("listening") == 2, 60), "it does not listen again")
-        unheard = range(died - PER_SECOND, digitiser.sent)
+        unheard = range(first_unkept(died), digitiser.sent)
     assert until(lambda: dish(c).get("acked", 0) > digitiser.sent - PER_SECOND // 2, 60), said()
     if "full" in sys.argv:
         unheard = range(digitiser.sent)

@@ -10,6 +10,13 @@ void deliver(DeliveryMeter& meter, Duration time, double per_s, bool has_backlog
   for (; time > 0s; time -= kTrafficPeriod) meter.add(kTrafficPeriod, per_s * to_seconds(kTrafficPeriod), has_backlog);
 }
 
+TEST(CoresToBeHad, AreTheShareThatTheHostGivesOfWhatIsWanted) {
+  EXPECT_DOUBLE_EQ(cores_to_be_had(4, 2, 0), 4);
+  EXPECT_DOUBLE_EQ(cores_to_be_had(4, 1, 3), 1);
+  EXPECT_DOUBLE_EQ(cores_to_be_had(4, 0.5, 1.5), 1);
+  EXPECT_DOUBLE_EQ(cores_to_be_had(4, 0.02, 0.02), 3.98);
+}
+
 TEST(DeliveryMeter, WithNoBacklogItKnowsOnlyAFloor) {
   DeliveryMeter meter;
   deliver(meter, 2s, 900, false);

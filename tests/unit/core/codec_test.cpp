@@ -30,5 +30,14 @@ TEST(Codec, AHugeCountIsRefusedBeforeItIsAllocated) {
   EXPECT_THROW(decode<Graph>(Buffer(std::string("\xdd\xff\xff\xff\xff"))), Malformed);
 }
 
+TEST(Codec, ListsAndMapsNestSixteenDeepAndNoDeeper) {
+  for (const std::string level : {"\x91", "\x81\1"}) {
+    std::string text = "\1";
+    for (int depth = 0; depth < 16; ++depth) text.insert(0, level);
+    EXPECT_NO_THROW(unpack(Buffer(text)));
+    EXPECT_THROW(unpack(Buffer(level + text)), Malformed);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock

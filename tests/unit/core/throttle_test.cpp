@@ -76,5 +76,51 @@ TEST_F(Throttled, NobodyWaitsLongHoweverManyAreAhead) {
   EXPECT_EQ(served, 1000);
 }
 
+// The same work, on a network that carries 100 MiB/s.
+struct LeftOver : testing::Test {
+  LeftOver() { work(); }
+  ~LeftOver() override { process.kill(); }
+
+  void work() {
+    leftover.when_allowed([this] {
+      leftover.spend(kMiB / 4);
+      done_mib += 0.25;
+      process.after(1ms, [this] { work(); });
+    });
+  }
+  // In MiB/s, over the last half of the time.
+  double rate_beside(double live, Duration time, double believed_limit = 100) {
+    const auto periods = time / Throttle::kPeriod;
+    double total = 0;
+    for (int period = 0; period < periods; ++period) {
+      done_mib = 0;
+      world.run_for(Throttle::kPeriod);
+      const double rate = done_mib / to_seconds(Throttle::kPeriod);
+      const double used = live + (rate + std::exchange(last_rate, rate)) / 2;  // A gauge covers about half a second.
+      leftover.adjust({std::min(100.0, used) * kMiB, believed_limit * kMiB, used >= 100});
+      total += period < periods / 2 ? 0 : done_mib;
+    }
+    return total / to_seconds(time / 2);
+  }
+
+  World world{1, Weather{}};
+  Process& process = world.add_computer("m0").spawn("agent");
+  Leftover leftover{process.loop()};
+  double last_rate = 0;
+  double done_mib = 0;
+};
+
+TEST_F(LeftOver, ItTakesWhatLiveFramesLeave) { EXPECT_NEAR(rate_beside(60, 20s), 34, 6); }
+
+TEST_F(LeftOver, ItGivesWayToFramesThatCatchUpButDoesNotStarve) {
+  rate_beside(60, 4s);
+  EXPECT_NEAR(rate_beside(100, 60s), 4, 1);
+  EXPECT_GT(rate_beside(60, 4s), 25);
+}
+
+TEST_F(LeftOver, ALimitThatWasMeasuredTooLowDoesNotHoldItBackForEver) { EXPECT_GT(rate_beside(60, 60s, 60), 15); }
+
+TEST_F(LeftOver, ANetworkThatHasShownNoLimitSetsNone) { EXPECT_GT(rate_beside(0, 2s, 0), 200); }
+
 }  // namespace
 }  // namespace tidelock::sim

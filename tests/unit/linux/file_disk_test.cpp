@@ -47,6 +47,16 @@ TEST_F(RealDisk, AWriteIntoAFolderThatIsBeingRemovedWaitsForThat) {
   EXPECT_EQ(listing("run/logs"), "new=10 ");
 }
 
+TEST_F(RealDisk, AReadOnTheLoopsThreadLeavesTheJournalAlone) {
+  ASSERT_EQ(write("a", 0, {patterned(100)}), DiskResult::ok);
+  const std::array<timespec, 2> long_ago{{{.tv_sec = 1}, {.tv_sec = 2}}};
+  ASSERT_EQ(utimensat(AT_FDCWD, (folder.path / "a").c_str(), long_ago.data(), 0), 0);
+  if (!Folder(folder.path).read_cached("a", 0, 100)) GTEST_SKIP() << "this file system cannot read without waiting";
+  struct stat status {};
+  ASSERT_EQ(stat((folder.path / "a").c_str(), &status), 0);
+  EXPECT_EQ(status.st_atim.tv_sec, 1);
+}
+
 TEST_F(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   const Buffer bytes = patterned(3'000'003);
   Buffers parts;  // More than one system call takes.
@@ -123,6 +133,19 @@ TEST_F(RealDisk, UncachedWritesAmongOthersChangeNoByteAndAddOnlyTheirSlack) {
   }
   ASSERT_EQ(write_uncached("f", model.size(), {patterned(kSlack)}, 0), DiskResult::ok);
   EXPECT_EQ(read("f").size(), model.size() + kSlack);
+}
+
+TEST_F(RealDisk, ZerosNeverPassForARecordThatIsSmallerThanASector) {
+  constexpr std::size_t kRecordBytes = 164;
+  std::string model;
+  for (int step = 0; step < 60; ++step) {
+    const Buffer bytes = patterned((1 + step % 7) * kRecordBytes, step);
+    ASSERT_EQ(write_uncached("f", model.size(), {bytes}, kRecordBytes), DiskResult::ok);
+    model += bytes.text();
+    const Buffer found = read("f");
+    ASSERT_LT(found.size() - model.size(), kRecordBytes) << step;
+    ASSERT_TRUE(found.text() == model + std::string(found.size() - model.size(), '\0')) << step;
+  }
 }
 
 TEST_F(RealDisk, AnUncachedWriteDoesNotHideThatItsFileWasDeleted) {

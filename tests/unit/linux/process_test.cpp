@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "linux/os/limits.hpp"
 #include "linux/os/thread.hpp"
@@ -16,6 +17,17 @@ using testing::HasSubstr;
 ExitStatus run_to_end(EventLoop& loop, const ProcessOptions& options) {
   std::optional<Process> process;
   return await<ExitStatus>(loop, [&](auto done) { process.emplace(loop, options, done); });
+}
+
+TEST(Process, ItsTableOfDescriptorsCanBeGrownInAdvance) {
+  grow_descriptor_table();
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "FDSize:") {
+  }
+  std::size_t size = 0;
+  status >> size;
+  EXPECT_GE(size, std::min<std::size_t>(16384, descriptor_limit()));
 }
 
 TEST(Process, GetsTheDescriptorsGivenAndNoOthers) {

@@ -50,6 +50,7 @@ struct Stream : testing::Test {
     receiver.emplace(agent->places().memory(id) / kRingFile, kRate, 2s);
     agent->tick();
   }
+  std::uint64_t opening() { return JobFile::parse(content_of(agent->places().memory(id) / JobFile::kName)).opening; }
   void cut_power() {
     const fs::path memory = agent->places().memory();
     stop_service(), receiver.reset(), agent.reset();
@@ -130,6 +131,24 @@ TEST_F(Stream, SamplesThatHaveWaitedOutlastAPowerCut) {
   EXPECT_EQ(read(), set_of({{0, 50'000}, {60'000, 70'000}}));
 }
 
+TEST_F(Stream, WhileItsFeedWaitsTheNewestSamplesGoToTheDiskAtOnce) {
+  open();
+  hear({0, 5000});
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+  wait(100ms);
+  shelving.reset();  // It looks only once from now on, so they do not grow old.
+  hear({6000, 7000}, 200ms);
+  shelver->tick();
+  ASSERT_TRUE(comes_to_disk(set_of({{0, 5000}, {6000, 7000}})));
+
+  mark({6500, kForever});  // The log has all but caught up.
+  agent->tick();
+  hear({8000, 9000}, 200ms);
+  shelver->tick();
+  wait(200ms);
+  EXPECT_FALSE(on_disk().overlaps(ByteSpan{8000, 9000}));
+}
+
 TEST_F(Stream, MemoryOutlastsTheReceiverTheServiceAndTheAgent) {
   open();
   stop_service();
@@ -182,6 +201,7 @@ TEST_F(Stream, SamplesThatComeAfterTheirFlagsAreKept) {
 TEST_F(Stream, AFullDiskDropsTheOldestOnlyBeyondTheHoldAndCountsThem) {
   agent->leave_room(kForever);
   open();
+  ASSERT_TRUE(run_until(loop, [&] { return fs::exists(places->disk()); }));  // A thread of the agent makes it.
   hear({0, 200'000}, 2s);
   ASSERT_TRUE(run_until(loop, [&] { return !shelver->trouble().empty(); }));
   EXPECT_THAT(shelver->trouble(), HasSubstr("no room"));
@@ -198,6 +218,7 @@ TEST_F(Stream, AFullDiskDropsTheOldestOnlyBeyondTheHoldAndCountsThem) {
 TEST_F(Stream, AtTheEndItsLastSamplesTakeTheRoomThatItWasToLeave) {
   agent->leave_room(kForever / 2);
   open();
+  ASSERT_TRUE(run_until(loop, [&] { return fs::exists(places->disk()); }));  // A thread of the agent makes it.
   hear({0, 200'000}, 2s);
   ASSERT_TRUE(run_until(loop, [&] { return !shelver->trouble().empty(); }));
   receiver.reset();
@@ -368,7 +389,7 @@ TEST_F(Stream, DamagedBookmarksDeleteNothing) {
 TEST_F(Stream, OnlyAReceiverWithAPulseSpeaksOfItsAntenna) {
   open();
   EXPECT_EQ(agent->look(id).reception, Reception::absent);
-  receiver->tell({loop.now() + 1min, loop.now(), 7, true});
+  receiver->tell({loop.now() + 1min, loop.now(), 7, true, opening()});
   EXPECT_EQ(agent->look(id).reception, Reception::hearing);
   EXPECT_EQ(agent->look(id).pid, getpid());
   const Time later = loop.now() + 1min;
@@ -380,6 +401,27 @@ TEST_F(Stream, OnlyAReceiverWithAPulseSpeaksOfItsAntenna) {
   receiver->tell({later, {}, 7, false});
   receiver.reset();
   EXPECT_EQ(agent->look(id).reception, Reception::absent);
+}
+
+// Bug: 2981
+TEST_F(Stream, AReceiverThatIsToEndStillHearsButGivesNoPid) {
+  open();
+  const auto pid_after = [&](std::uint64_t its_opening) {
+    receiver->tell({loop.now() + 1min, loop.now(), 7, true, its_opening});
+    agent->tick();
+    EXPECT_EQ(agent->look(id).reception, Reception::hearing);
+    return agent->look(id).pid;
+  };
+  const std::uint64_t first = opening();
+  EXPECT_EQ(pid_after(first), getpid());
+  EXPECT_EQ(pid_after(0), 0);  // It has had a signal.
+
+  agent->close(id, kRun, 1);
+  agent->open(job, kRun, 1);
+  EXPECT_EQ(pid_after(first), 0);  // The service has yet to send one.
+  start_agent();
+  EXPECT_EQ(pid_after(first), 0);
+  EXPECT_EQ(pid_after(opening()), getpid());
 }
 
 TEST_F(Stream, ItIsClosedWhenNoRunHasItOpenAndGoesWithItsLastBookmark) {

@@ -139,12 +139,29 @@ TEST(Handshake, AReadOnlyKeyCannotClaimToWrite) {
   const ClusterKey reader = ClusterKey::parse(key_of('a').read_only_file());
   Response response = respond(reader, {}, Lane::log);
   EXPECT_TRUE(judge(key_of('a'), {}, response));
-  response.may_write = 1;
+  response.rights = Rights::full;
   response.signature = {};
   const Buffers transcript{Buffer::copy_of(bytes_of(Challenge{})), Buffer::copy_of(bytes_of(response)),
                            Buffer::copy_of(Digest{})};
   response.signature = reader.sign("dialer", Buffer::join(transcript).view());
   EXPECT_FALSE(judge(key_of('a'), {}, response));
+}
+
+TEST(Handshake, EachLesserKeyProvesOnlyItsOwnRights) {
+  for (const Rights held : {Rights::reader, Rights::astronomer}) {
+    const ClusterKey key = ClusterKey::parse(key_of('a').file_for(held));
+    for (const Rights claimed : {Rights::reader, Rights::full, Rights::astronomer, Rights{3}}) {
+      Response response = respond(key, {}, Lane::control);
+      response.rights = claimed;
+      response.signature = {};
+      const Buffers transcript{Buffer::copy_of(bytes_of(Challenge{})), Buffer::copy_of(bytes_of(response)),
+                               Buffer::copy_of(Digest{})};
+      response.signature = key.sign("dialer", Buffer::join(transcript).view());
+      EXPECT_EQ(judge(key_of('a'), {}, response).has_value(), claimed == held);
+    }
+    EXPECT_FALSE(judge(key_of('a'), {}, respond(key, {}, Lane::archive)));
+  }
+  EXPECT_THROW(key_of('a').read_only().file_for(Rights::astronomer), BadInput);
 }
 
 TEST(Handshake, OneReaderCannotPoseAsAnAgentToAnother) {

@@ -58,6 +58,21 @@ TEST_F(Resending, OtherBytesAreRefused) {
   EXPECT_EQ(refusals, std::vector{Refusal::conflict});
 }
 
+TEST_F(Resending, ABatchInSeveralMessagesMayBeginWithKnownRoundsAndIsLoggedWhole) {
+  Connection& connection = client.own(client.network().dial(head.address(), Lane::log));
+  std::vector<Round> acked;
+  connection.on_message = [&](const Message& message) { acked.push_back(expect<Acked>(message).end); };
+  for (const Round first : {kFed / 2, 3 * kFed / 2, 5 * kFed / 2}) {
+    send(connection, Append{.run = directory.run, .first = first, .to = 1, .has_more = first < 2 * kFed},
+         {Buffer(std::string(kFed * kFrameBytes, 'x'))});
+  }
+  world.run_for(200ms);
+  std::erase_if(acked, [](Round end) { return end <= kFed; });
+  EXPECT_EQ(std::set(acked.begin(), acked.end()), std::set<Round>{7 * kFed / 2});
+  feed('x', 2 * kFed);
+  EXPECT_TRUE(refusals.empty());
+}
+
 TEST_F(Resending, AGapIsRefusedOnlyByAHeadThatAQuorumStillFollows) {
   world.fabric().cut(head.computer(), backup.computer());
   feed('x', kFed + 1);

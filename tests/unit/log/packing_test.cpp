@@ -18,7 +18,7 @@ constexpr std::uint32_t kSampleFrameBytes = 4096;
 struct PackedFeed {
   explicit PackedFeed(const std::string& samples, Code code = kWide, std::uint32_t frame_bytes = kSampleFrameBytes)
       : coder(1, 2, 3, frame_bytes, code),
-        whole(coder.make(0, std::as_bytes(std::span(samples)), 0)),
+        whole(coder.make(0, {Buffer(std::string(samples))}, 0).whole),
         shards(coder.encode(whole)) {}
 
   double share_stored() const {
@@ -61,6 +61,31 @@ TEST(Packing, ShardsTakeWhatTheSamplesAreWorth) {
   EXPECT_LT(PackedFeed(widened_samples(kBytes, 2)).share_stored(), 0.4);
   EXPECT_LT(PackedFeed(std::string(kBytes, '\x80')).share_stored(), 0.04);
   EXPECT_EQ(PackedFeed(widened_samples(kBytes, 8)).share_stored(), 10.0 * 596 / kSampleFrameBytes);
+}
+
+TEST(Packing, AHeadsShardsAreNarrowAndSoundThoughTheSignalRisesWithinABatch) {
+  const ErasureCoder coder(1, 0, 0, kSampleFrameBytes, kWide);
+  Buffers parts;
+  std::size_t slot = 0;
+  for (const int rms : {2, 8, 4, 16, 100, 8}) {
+    parts.emplace_back(noise_samples(45 * kSampleFrameBytes, rms));
+    const auto [whole, shards] = coder.make(7, parts, 3);
+    ASSERT_TRUE(whole.records == whole.format.make(7, Buffer::join(parts).view(), 3, true));
+    slot = 0;
+    std::map<Shard, Frames> given;
+    for (Shard shard = 1; shard <= kWide.n; ++shard) {
+      const RecordFormat& full = coder.format(shard);
+      const Buffer records = shards[shard - 1].format.convert(shards[shard - 1].records, full);
+      ASSERT_EQ(full.count(full.sound_prefix(7, records)), 45 * parts.size()) << rms;
+      slot = std::max<std::size_t>(slot, full.least_slot(records));
+      if (shard > kWide.n - kWide.k) given.emplace(shard, Frames{7, full, records});
+    }
+    EXPECT_EQ(shards[0].format.frame_bytes(), slot) << rms;
+    const Frames decoded = coder.decode(given);
+    ASSERT_EQ(decoded.end(), whole.end());
+    for (Round round = 7; round < whole.end(); ++round)
+      ASSERT_TRUE(std::ranges::equal(decoded.at(round), whole.at(round)));
+  }
 }
 
 TEST(Packing, AWholeCopyThatAnEarlierReleaseWroteStillMakesItsOwnShards) {
@@ -177,7 +202,7 @@ TEST(Packing, PowerCutsLoseNothingSyncedAndLeaveNothingClaimedThatIsTorn) {
 TEST(Packing, AWholeCopyOfAPackedEpochHasFullSlots) {
   const PackedFeed feed(std::string(kSampleFrameBytes, '\x80'));
   FileMap files({1, 2, 3, kSampleFrameBytes, kWhole, kWide.k}, feed.whole.format, {}, {});
-  EXPECT_EQ(files.slot_of(files.make_room_for(0, {}, feed.whole.records)), kFullSlot);
+  EXPECT_EQ(files.slot_of(files.make_room_for({}, feed.whole)), kFullSlot);
 }
 
 TEST(Packing, AnyBitThatFlipsInAFileIsFoundAndMendedInPlace) {

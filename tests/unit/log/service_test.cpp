@@ -248,5 +248,48 @@ TEST_F(LogServices, AReaderBesideTheHeadGetsItsBacklogInOneAnswer) {
   EXPECT_EQ(end, 8 * kPush);
 }
 
+// A feed's head is on the first machine, and its node on the second.
+struct NodeAwayFromItsHead : LogServices {
+  static constexpr Round kPush = 40'000;
+  static constexpr Round kRounds = 16 * kPush;
+
+  void SetUp() override {
+    fail_over_to(0, 1);
+    latest.logs[0].tail.ensemble = {{{0, 1}, {1, 2}, {2, 3}, {3, 4}}};
+    latest.logs[0].tail.ensemble.code = {.k = 2, .w = 4, .n = 4};
+    tell({0, 1, 2, 3});
+    writers_view = latest;
+    while (writer->acked() < kRounds) {
+      writer->push(Buffer(std::string(kPush * kFrameBytes, 'x')));
+      ASSERT_TRUE(world.run_until([&] { return writer->settled(); }, world.now() + 20s));
+    }
+    reader.note_committed(kRounds);
+  }
+
+  bool catches_up_within(Duration time) {
+    const Time deadline = world.now() + time;
+    for (Round next = 0; next < kRounds;) {
+      reader.read({next, kForever}, [&](const Frames& frames) { next = frames.end(); });
+      if (!world.run_until([&] { return !reader.busy(); }, deadline)) return false;
+    }
+    return true;
+  }
+
+  RangeReader& reader =
+      agents[1]->emplace<RangeReader>(LogAccess{agents[1]->loop(), agents[1]->network(), known[1], 1, true}, 0);
+};
+
+// Bug: 3100
+TEST_F(NodeAwayFromItsHead, CatchesUpThoughTheHeadsNetworkIsFull) {
+  agents[0]->computer().sickness.path_bytes_per_second[agents[1]->computer().index()] = kMiB;
+  EXPECT_TRUE(catches_up_within(5s));  // The backlog is 12 MiB.
+}
+
+TEST_F(NodeAwayFromItsHead, CatchesUpFromTheHeadIfTooFewShardsCanBeHad) {
+  for (const MachineId id : {1, 2, 3}) known[1].logs[0].tail.ensemble.members[id].machine = 3;
+  known[1].machines[3].up = false;
+  EXPECT_TRUE(catches_up_within(5s));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

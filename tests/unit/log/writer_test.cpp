@@ -72,6 +72,28 @@ TEST_F(Writer, FeedsTakeTurnsOnlyWhereEachMachineHasAPartOfHundreds) {
   EXPECT_GE(batches_in_a_trickle().size(), 3U);
 }
 
+TEST_F(Writer, GathersLargePushesWhileAFeedsHeadHasEnoughToDo) {
+  directory.logs[0].is_feed = true;
+  push(256);
+  world.run_for(100ms);
+  send(*connection, Acked{256});
+  world.run_for(100ms);
+  for (int i = 0; i < 12; ++i) push(256);
+  world.run_for(1s);
+  EXPECT_EQ(batches, (std::vector<Round>{256, 256, 256, 7 * 256, 3 * 256}));
+}
+
+TEST_F(Writer, OnItsHeadsMachineSendsABatchInPartsOfWholeFrames) {
+  auto& near = head.emplace<LogWriter>(LogAccess{head.loop(), head.network(), directory, 0}, 0, 0, kLogWindowBytes);
+  world.run_for(100ms);
+  batches.clear();
+  const Buffer frames(std::string(60 * kFrameBytes, 'x'));
+  const auto part = [&](double count) { return frames.slice(0, static_cast<std::size_t>(count * kFrameBytes)); };
+  near.push_parts({part(20), part(1), part(10.5), part(9.5), part(2)});
+  world.run_for(1s);
+  EXPECT_EQ(batches, (std::vector<Round>{20, 21, 2}));
+}
+
 TEST_F(Writer, KeepsMostOfAFeedsBacklogUntilItsHeadHasCommittedANewRound) {
   directory.logs[0].is_feed = true;
   directory.machines[0].up = false;

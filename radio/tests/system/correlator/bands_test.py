@@ -76,6 +76,26 @@ class Bands(Night):
             "correct ant0_y channels=37-37 gain=0 phase=0", "correct ant1_x channels=14-15 gain=0.5 phase=30",
             "correct ant1_x channels=16-18 gain=0.5 phase=30"])
 
+    def test_a_dump_has_a_file_for_each_input_of_a_board_in_each_band(self):
+        lanes = self.lanes()
+        lanes[1, 2, 100 * SAMPLES + BLOCK:100 * SAMPLES + 2 * BLOCK] = -128 - 128j  # A lost packet.
+        board = np.frombuffer(self.board(lanes), np.int8).reshape(-1, 3, 4, 2 * BLOCK).copy()
+        board[100 * SAMPLES // BLOCK + 1, 1, 2] = -128
+        shape = "--bands", ",".join(map(str, BANDS_HZ)), "--packet-samples", BLOCK, "--board-inputs", 4
+        for name, options in ("voltages", ()), ("spectra", ("--channelised",)):
+            self.record(name, {"board0": board.tobytes()}, *shape, *options)
+            radio.dump(connect(self.night.dir), self.folder / name, 90, 120, antennas="ant1", run=name)
+        self.assertEqual(len(list((self.folder / "voltages").iterdir())), 6)
+        self.design(*ARRAY, *FIELD)
+        for band, place in np.ndindex(3, 2):
+            lane = f"{INPUTS[2 + place]}_band{band}"
+            wanted = board[:, band, 2 + place].tobytes()[90 * 2 * SAMPLES:120 * 2 * SAMPLES]
+            file = (self.folder / "voltages" / f"{lane}.vdif").read_bytes()
+            self.assertTrue(tidelock("vdif", self.graph, "--from", 90, "--trust-rate", input=file) == wanted, lane)
+            file = (self.folder / "spectra" / f"{lane}.dada").read_bytes()
+            self.assertTrue(file[4096:] == wanted, lane)
+            self.assertIn(f"FREQ {(BANDS_HZ[band] - 16000) / 1e6}\nBW 0.512\nTSAMP 31.25\n".encode(), file[:4096])
+
     def test_a_set_has_a_window_for_each_band_however_the_outputs_divide_them(self):
         options = *ARRAY, *FIELD, "--bands", 3, "--simulate", "--engines", 2
         self.design(*options)
@@ -136,8 +156,7 @@ class Bands(Night):
             self.assertEqual(done.returncode, 2, options)
             self.assertIn(words, done.stderr)
         self.record("dusk", {"board0": bytes(ROUNDS * 4 * 512)}, "--board-inputs", 4)
-        for command, words in ((("dump", *self.dusk, "--from", 0, "--to", 8, self.folder / "dump"), "read --feed"),
-                               (("feed", *self.dusk, "board0", "--vdif"), "boards"),
+        for command, words in ((("feed", *self.dusk, "board0", "--vdif"), "boards"),
                                (("recorrelate", *self.dusk, "--antennas", "ant0"), "--antennas"),
                                (("sky", self.graph, "ant0_x"), "board0")):
             done = attempt(*command, input=b"")

@@ -13,7 +13,7 @@ from casacore.tables import table
 from radio_support.night import Night, connect, tidelock
 from radio_support.packets import START, pcap
 from radio_support.scratch import PROGRAM, ROOT, attempt
-from tidelock import build_plugin
+from tidelock import BadInput, build_plugin, radio
 
 START_S, RATE, COUNT = 1577836800, 64000, 6400
 BOARDS = ("--inputs", 8, "--board-inputs", 4, "--bands", 2, "--bandwidth", RATE, "--channels", 8, "--integration", 64,
@@ -78,6 +78,18 @@ class Boards(Night):
                        for first in range(0, COUNT, count) for thread in range(8 // channels)]
             lanes, said = self.unpack(packets, block)
             np.testing.assert_array_equal(lanes, self.lanes[:, 4:], said)
+
+    def test_python_logs_a_capture_of_a_plugins_packets(self):
+        plugin = self.plugin()
+        packets = [own_packet(self.lanes, band, 4, 4, first, 64) for first in range(0, COUNT, 64) for band in range(2)]
+        capture = self.write_bytes("capture", pcap((7148, packet) for packet in packets))
+        self.design(*BOARDS, "--packet-samples", 64)
+        cluster = connect(self.start().dir)
+        with self.assertRaisesRegex(BadInput, "cannot load the format"):
+            radio.receive(cluster, "board1", capture, format=self.folder / "none.so")
+        radio.receive(cluster, "board1", capture, format=plugin)
+        logged = cluster.read("board1", feed=True, dtype=np.int8).reshape(-1, 2, 4, 64, 2)
+        np.testing.assert_array_equal(logged.transpose(1, 2, 0, 3, 4).reshape(2, 4, -1, 2), self.lanes[:, 4:])
 
     def spawn(self, *words, **options):
         process = self.enterContext(subprocess.Popen([PROGRAM, *map(str, words)], **options))

@@ -16,6 +16,7 @@ import struct
 import sys
 import threading
 import time
+from pathlib import Path
 
 from support.lab import FLAG, integrations, need, ok, sp, tl, until, vdif
 from support.lab.releases import ReleaseLab
@@ -66,19 +67,23 @@ def catch_up(run):
 
 def follow(*runs):
     for run in runs:
-        c.kill(f"follow-{run}")
-        c.start(f"follow-{run}", [c.program, "export", c.root / "archives" / run, *c.at, "--run", run, "--follow",
-                                  "--every", "10s", "--then", 'test -f "$1/manifest.json"'])
+        for name, *only in [[run], [f"only-{run}", "--only-outputs"]][:1 + ("core" in run)]:
+            c.kill(f"follow-{name}")
+            c.start(f"follow-{name}", [c.program, "export", c.root / "archives" / name, *c.at, "--run", run, *only,
+                                       "--follow", "--every", "10s", "--then", 'test -f "$1/manifest.json"'])
 
 
 def pause_for(steps):
+    began = time.time()
     ok(c("pause"), "pause")
     steps()
     for name in on:
         c.restart(name)
     ok(c("pause", "--undo"), "undo")
+    print(f"{steps.__name__}: paused for {time.time() - began:.1f} s", flush=True)
     follow("sky", "core")
     catch_up("core")
+    assert c.status("sky")["retain"] == 100_000
 
 
 def upgrade():
@@ -94,6 +99,14 @@ def change_key():
     (c.root / "new.key").write_bytes(os.urandom(32))
     ok(c("key", "change", "--to", c.root / "new.key"), "key change")
     c.at[-1] = str(c.root / "new.key")
+
+
+def restart_receivers(machine):
+    def pids():
+        return [{each["pid"] for each in feed["receivers"] if each["listening"] and each["state"] == "hearing"
+                 and Path(f"/proc/{each['pid']}").exists()} for feed in antennas("sky")]
+    assert until(lambda: [len(each) for each in pids()] == [2] * 3, 90), c.status("sky")
+    c.restart_receivers(machine)
 
 
 def archived(run, log, first, end):
@@ -117,21 +130,27 @@ def go_on_after_a_wait():
     for name in c.machines:
         c.procs[name].kill()
         c.procs[name].wait()
+    died = now()
     for name in set(c.machines) - set(off):
         c.restart(name)
-    assert until(lambda: "tidelock switch --at now --next sky " in str(c.status("sky")), 90), c.status("sky")
+    way_out = "tidelock switch --at now --next sky NAME GRAPH.toml --give-up"
+    assert until(lambda: way_out in str(c.status("sky")), 90), c.status("sky")
     had = {feed["name"]: feed["acked"] for feed in antennas("sky")}
     need(until(lambda: now() > max(had.values()) + 10 * RATE, 60), "no time passes")
-    ok(c("switch", "--at", "now", "--next", "sky", "sky2", c.root / "sky", "--next", "core", "core2", c.root / "core"))
+    ok(c("switch", "--at", "now", "--next", "sky", "sky2", c.root / "sky", "--give-up",
+         "--next", "core", "core2", c.root / "core"))
     catch_up("core2")
     first, end = min(had.values()), c.status("core2")["outputs"][0]["saved"] - RATE
     assert {feed["first"] for feed in c.status("sky2")["inputs"]} == {first}
     for name in off:
         c.restart(name)
+    # A closed feed may have logged more than status can show, and the receivers have let go of that too.
     for name, acked in had.items():
-        expect_samples(ok(c("read", "--run", "sky2", "--feed", name, "--from", acked, "--to", end)), end - acked, name)
-        kept = ok(c("read", "--run", "sky", "--feed", name, "--from", heard, "--to", acked, "--follow"))
-        expect_samples(kept, acked - heard, f"the old {name}")
+        kept = ok(c("read", "--run", "sky", "--feed", name, "--from", heard, "--follow"))
+        seam = heard + len(kept) // FRAME
+        assert acked <= seam <= died, (name, acked, seam, died)
+        expect_samples(kept, seam - heard, f"the old {name}")
+        expect_samples(ok(c("read", "--run", "sky2", "--feed", name, "--from", seam, "--to", end)), end - seam, name)
 
 
 for line in "ip link set lo up multicast on", "ip route add 239.0.0.0/8 dev lo":
@@ -162,6 +181,9 @@ with ReleaseLab() as c:
     pause_for(upgrade)
     pause_for(change_key)
     c.restart("m4")
+    for name in on:  # Each is a rack.
+        restart_receivers(name)
+    catch_up("core")
 
     switch = ["switch", "--next", "sky", "sky2", c.root / "sky2", "--next", "core", "core2", c.root / "core2"]
     assert b"would get no more input" in c(*switch[:5], "--at", "now").stderr
@@ -176,25 +198,30 @@ with ReleaseLab() as c:
     assert c.status("sky2")["retain"] == 100_000
     follow("sky2", "core2")
     catch_up("core2")
-    for run in "sky2", "core2":
+    for run in "sky2", "core2", "only-core2":
         c.await_log(f"follow-{run}", "it begins at round")
     end = c.status("core2")["outputs"][0]["saved"] - RATE
     for run in "core2", "sky2":
         ok(c("stop", "--run", run))
-    for run in "sky", "core", "sky2", "core2":
+    for run in "sky", "core", "only-core", "sky2", "core2", "only-core2":
         assert c.procs[f"follow-{run}"].wait(180) == 0, (c.root / f"follow-{run}.log").read_text()[-1000:]
         for archive in (c.root / "archives" / run).iterdir():
-            assert ok(tl("audit", archive), archive) == (b"intact\n" if "sky" in run else b"identical\n")
+            assert ok(tl("audit", archive), archive) == (b"identical\n" if run.startswith("core") else b"intact\n")
 
     change = (change - START) * RATE
     for number in 1, 2, 3:
         expect_samples(archived("sky", ["--feed", f"a{number}"], heard, change), change - heard, f"a{number}")
     for number in 2, 3, 4, 5:
         expect_samples(archived("sky2", ["--feed", f"a{number}"], change, end), end - change, f"the next a{number}")
-    before = integrations(archived("core", ["visibilities"], 0, 1 << 60), slices["core"], 40, 8, 3)
-    after = integrations(archived("core2", ["visibilities"], 0, 1 << 60), slices["core2"], 200, 8, 4)
+    outputs = {run: archived(run, ["visibilities"], 0, 1 << 60) for run in ("core", "only-core", "core2", "only-core2")}
+    assert outputs["core"] == outputs["only-core"] and outputs["core2"] == outputs["only-core2"]
+    before = integrations(outputs["core"], slices["core"], 40, 8, 3)
+    after = integrations(outputs["core2"], slices["core2"], 200, 8, 4)
     seam = change + 100
     assert list(before) == list(range(min(before), seam // 40)), (list(before)[-3:], seam)
+    assert min(before) <= (heard + 2 * RATE) // 40 and (max(after) + 2) * 200 + slices["core2"] > end
+    weights = {sums[3, 0, 1][1] for index, (_, sums) in before.items() if index > (heard + 2 * RATE) // 40}
+    assert len(weights) == 1 and weights != {0}, f"some integration lacks samples: {weights}"
     last = after[max(after)][1]
     for index in range(seam // 200, max(after) + 1):  # Any earlier one is the guest's lead-in.
         field, sums = after[index]

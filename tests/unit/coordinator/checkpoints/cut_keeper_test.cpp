@@ -90,11 +90,46 @@ std::vector<Round> retained_when_trimmed_to(Round trimmed) {
 }
 
 TEST(RetainedCuts, AreSpreadOverWhatIsRetained) {
-  EXPECT_EQ(retained_when_trimmed_to(750), (std::vector<Round>{800, 900, 1000}));
+  EXPECT_EQ(retained_when_trimmed_to(750), (std::vector<Round>{700, 800, 900, 1000}));
 }
 
 TEST(RetainedCuts, AreTheOldestAndTheNewestFewWhileTrimmingLags) {
-  EXPECT_EQ(retained_when_trimmed_to(150), (std::vector<Round>{200, 700, 800, 900, 1000}));
+  EXPECT_EQ(retained_when_trimmed_to(150), (std::vector<Round>{100, 700, 800, 900, 1000}));
+}
+
+// Three full disks have cut 100, and each a later one of its own. Only 400 is also in a second machine's memory.
+TEST_F(LaterCut, ThatWasAbandonedOnFullDisksIsNotMadeSafeByALateReport) {
+  Graph graph = parse_graph(kGraph, "one.toml", built_in_stages());
+  graph.nodes[0].state_bytes = 8 * kMiB;
+  CutKeeper cramped{loop, std::make_shared<Graph>(graph)};
+  plan.options.retain = 1;
+  plan.logs = {{.frame_bytes = 4096, .trimmed = kStart}};
+  plan.machines.clear();
+  std::vector<Report> reports;
+  for (MachineId id = 0; id < 3; ++id) {
+    plan.machines.push_back({.name = std::to_string(id), .incarnation = 1U + id, .up = true});
+    plan.logs[0].tail.ensemble.members.push_back({.machine = id});
+    reports.push_back({.machine = plan.machines[id], .disk_full = true});
+    reports[id].runs[plan.run].checkpoints = {{kStart, true, {0}}, {200U + 100 * id, true, {0}}};
+  }
+  reports[0].runs[plan.run].checkpoints.push_back({400, false, {0}});
+  ClusterMap map{{.machines = plan.machines}};
+  FailureDetector detector(loop, map, 0);
+  const auto run_for = [&](Duration time) {
+    for (const auto end = world.now() + time; world.now() < end; world.run_for(25ms)) {
+      for (const Report& report : reports) detector.hear(report);
+      detector.update(map);
+      cramped.update(plan, {detector, map, plan.run}, {.logs = {{.committed = 400}}, .nodes = {{}}});
+    }
+  };
+  run_for(4s);
+  EXPECT_THAT(cramped.directives()[0].thinned, testing::IsEmpty());
+  run_for(2s);
+  EXPECT_EQ(cramped.directives()[0].saving, 400U);
+  EXPECT_THAT(cramped.directives()[0].thinned, testing::ElementsAre(200, 300));
+  reports[2].runs[plan.run].checkpoints.push_back({300, true, {0}});
+  run_for(1s);
+  EXPECT_EQ(cramped.safe(0), kStart);
 }
 
 // Of 384 nodes with 4 MiB of state each, at 100 rounds/s.

@@ -95,13 +95,14 @@ class Histories {
   }
 
   std::ptrdiff_t allowance() const { return code_.w - code_.k - count(Fate::absent); }
-  bool within_fault_model() const { return faults() <= code_.w - code_.k; }  // However many are absent.
+  bool within_fault_model() const { return faults() <= std::min(code_.w - code_.k, 2); }  // However many are absent.
   bool head_knows() const { return history_[0]->fate == Fate::running && !recovered_; }
 
   // With all of the allowance absent, one member that has restarted is too much, since its disk may be old.
   bool may_wait() const {
     if (recovered_)
       return faults() > 0 || (count(Fate::running) < static_cast<int>(code_.veto()) && count(Fate::absent) > 0);
+    if (code_ == Code{1, 4, 5} && count(Fate::absent) <= 1 && within_fault_model()) return false;
     const bool has_none_to_spare = allowance() == 0 || (code_.is_mirror() && count(Fate::absent) > 0);
     return !head_knows() && (faults() > allowance() || (has_none_to_spare && count(Fate::restarted) > 0));
   }
@@ -199,6 +200,10 @@ TEST(SealHistories, AMirrorKeepsEveryAcknowledgedRoundAndWaitsOnlyWhenItMust) {
 TEST(SealHistories, ThreeWholeCopiesOutlastTwoOldDisksThoughTheThirdIsAway) {
   check_every_history({1, 3, 3}, 2);
   check_every_history({1, 3, 4}, 2);
+}
+
+TEST(SealHistories, FiveWholeCopiesOutlastTwoOldDisksAndNeverWaitForOneThatIsAway) {
+  check_every_history({1, 4, 5}, 2);
 }
 
 TEST(SealHistories, AfterARecoveryAMirrorWaitsOnlyIfTooFewOfItsProcessesAreLeft) {
