@@ -32,9 +32,10 @@ if(TIDELOCK_SANITIZE MATCHES fuzzer)
 endif()
 
 # Both only save time.
-find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
-if(NOT CMAKE_CXX_COMPILER_LAUNCHER)
-  set(CMAKE_CXX_COMPILER_LAUNCHER "")
+find_program(CCACHE ccache)
+if(CCACHE)  # With paths relative to the checkout, all checkouts share one cache.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${CMAKE_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+  add_compile_options(-fmacro-prefix-map=../=)
 endif()
 find_program(MOLD mold)
 if(MOLD AND NOT TIDELOCK_SANITIZE)
