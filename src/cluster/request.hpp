@@ -33,8 +33,10 @@ struct Request {
   bool with_telling_links = false;  // Besides those of `links_of`; see cluster/by_stage.hpp.
   Ticket ticket;                    // Of an order.
   bool is_carried_over = false;     // That is an earlier coordinator's.
+  bool gives_up_samples = false;    // Of a removal: samples that wait for the run, or are kept for it, may go too.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
-            known, links_of, to, forgets_disk, call, resends, with_telling_links, ticket, is_carried_over)
+            known, links_of, to, forgets_disk, call, resends, with_telling_links, ticket, is_carried_over,
+            gives_up_samples)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {
