@@ -227,7 +227,7 @@ SOURCES_BUGS = {
     "vouch for flags as for samples": (
         "agent/sources/collector.cpp", "pushed_.add(got_.within(span));", "pushed_.add(span);"),
     "pass samples that the log has flagged": (
-        "agent/sources/feed_streams.cpp", "mark.kept.add(same.missing(span));", "sound_.add(span);"),
+        "agent/sources/feed_streams.cpp", "mark.kept.add(same.missing(doubtful));", "sound_.add(doubtful);"),
     "close the feeds with the graph": (
         "log/layout.hpp", "logs[log].is_feed ? under_way() : !ended()", "!ended()"),
 }

@@ -6,6 +6,8 @@ constexpr Duration kStartTime = 60ms;
 constexpr Duration kPatience = 50ms;  // With a late packet.
 constexpr Duration kLately = 200ms;
 constexpr Duration kSyncPeriod = 700ms;
+constexpr std::size_t kSimulatedExactRuns = 32;  // So that lost packets are enough to make an outline.
+
 bool lacks_port(const SimStreams& streams, const std::string& command) {
   return command.starts_with("alone") && streams.count_running("alone") > 0;
 }
@@ -36,22 +38,27 @@ void SimStreams::close(StreamId stream, RunId run, LogId feed) {
   if (streams_.contains(stream)) streams_.at(stream).users.erase({run, feed});
 }
 
-StreamState SimStreams::look(StreamId name) {
+StreamState SimStreams::look_from(StreamId name, Round byte) {
   if (!streams_.contains(name)) return {};
   const Stream& stream = streams_.at(name);
   StreamState state = stream.state;
   if (!stream.is_running || now() - stream.wrote_at > kLately) state.reception = Reception::absent;
   if (!stream.is_running && stream.users.empty()) state.reception = Reception::closed;
-  if (stream.command.starts_with("broken")) state.trouble = "exited with code 2";
+  if (stream.command.starts_with("broken") || !can_listen) state.trouble = "exited with code 2";
   if (!stream.is_running && lacks_port(*this, stream.command)) state.trouble = "Address already in use";
   state.pid = stream.is_running && stream.ends_at == kNever ? stream.starts : 0;
+  state.fails_to_start = !stream.is_running && !state.trouble.empty() && state.settled == 0;
+  Outline outline = outline_of(state.held, byte, kSimulatedExactRuns);
+  state.held = std::move(outline.bytes);
+  state.exact_end = outline.exact_end;
   return state;
 }
 
 void SimStreams::read(StreamId name, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {
-  const Duration delay = computer_.world().random().any_scale(10us, 5ms);
+  reads_end_at_ = std::max(reads_end_at_, now()) + read_time;
+  const Duration delay = reads_end_at_ - now() + computer_.world().random().any_scale(10us, 5ms);
   agent_->after(delay, [this, name, span, done = std::move(done)] {
-    const ByteSet held = look(name).held.within(span);
+    const ByteSet held = streams_.contains(name) ? streams_.at(name).state.held.within(span) : ByteSet();
     std::vector<SampleSpan> samples;
     for (const ByteSpan run : held.runs()) {
       samples.push_back({run.first, Buffer::build(run.count(), [&](std::span<std::byte> to) {
@@ -123,7 +130,7 @@ void SimStreams::tick() {
     if (stream.is_running && !is_frozen) run_receiver(stream);
     if (stream.users.empty() && stream.is_running) stream.ends_at = std::min(stream.ends_at, now() + ending_time);
     if (now() >= stream.ends_at) end_receiver(stream, 0s);
-    if (!stream.is_running && !stream.users.empty() && now() >= stream.starts_at &&
+    if (!stream.is_running && !stream.users.empty() && now() >= stream.starts_at && can_listen &&
         !stream.command.starts_with("broken") && !lacks_port(*this, stream.command)) {
       stream.is_running = true;
       ++stream.starts;

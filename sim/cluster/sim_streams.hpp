@@ -28,6 +28,8 @@ class SimStreams final : public Streams {
   std::size_t count_running(const std::string& command) const;
   Duration proof_time{};   // For so long a receiver that has started hears, and holds everything back.
   Duration ending_time{};  // For so long one that has been closed goes on, even if it is opened again.
+  Duration read_time{};    // Of its disk, which does one read at a time.
+  bool can_listen = true;  // Otherwise every receiver fails to start.
   std::uint64_t bytes_read() const { return bytes_read_; }
   std::function<void(const std::string& antenna, const ByteSet&)> on_lost;     // With a process, or the power.
   std::function<void(const std::string& antenna, const ByteSet&)> on_deleted;  // Since no bookmark has them.
@@ -36,7 +38,7 @@ class SimStreams final : public Streams {
   std::vector<StreamId> list() override;
   void open(const StreamJob& job, RunId run, LogId feed) override;
   void close(StreamId stream, RunId run, LogId feed) override;
-  StreamState look(StreamId stream) override;
+  StreamState look_from(StreamId stream, Round byte) override;
   void read(StreamId stream, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) override;
   void mark(StreamId stream, const Bookmark& bookmark) override;
   void unmark(StreamId stream, RunId run, LogId feed) override;
@@ -80,6 +82,7 @@ class SimStreams final : public Streams {
   Time synced_at_{};
   std::uint64_t room_to_leave_ = 0;
   std::uint64_t bytes_read_ = 0;
+  Time reads_end_at_{};
 };
 
 }  // namespace tidelock::sim

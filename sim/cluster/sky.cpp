@@ -7,6 +7,14 @@ namespace tidelock::sim {
 namespace {
 constexpr Duration kPeriod = 10ms;
 constexpr Duration kSlack = 1500ms;  // For the last answer before an outage, and the first after it.
+
+// A flag is a pair of bytes, so a sample whose partner was lost is lost too.
+ByteSet in_pairs(const ByteSet& bytes) {
+  ByteSet pairs;
+  for (const ByteSpan run : bytes.runs()) pairs.add({run.first + run.first % 2, run.end - run.end % 2});
+  return pairs;
+}
+
 }  // namespace
 
 Sky::Sky(SimCluster& cluster) : cluster_(cluster) {
@@ -68,7 +76,10 @@ bool Sky::note_standing(const std::string& name, Debt& debt, SimMachine& machine
                            fabric.passes(head.computer(), machine.computer()) &&
                            fabric.passes(machine.computer(), head.computer()) && !machine.streams().is_absent(name);
   debt.away_for = is_in_reach ? 0s : debt.away_for + kPeriod;
-  debt.is_excused |= debt.away_for > CollectorOptions{}.hold - kSlack;
+  // A receiver that is frozen is awaited for no longer, whatever its machine holds.
+  const bool has_backlog = plan.backlog_s.contains(id) && !machine.streams().is_absent(name);
+  const Duration backlog = has_backlog ? plan.backlog_s.at(id) * 1s : 0s;
+  debt.is_excused |= debt.away_for > std::max<Duration>(CollectorOptions{}.hold, backlog) - kSlack;
   const Plan* known = head.running() ? head.map().find(plan.run) : nullptr;
   return known == nullptr || known->listing(*log, id);
 }
@@ -87,10 +98,11 @@ void Sky::judge_frame(LogId log, Round round, ByteView frame) {
   const double sampled = to_seconds(cluster_.world().now() - feed.began_at) * feed.bytes_per_s;
   check(static_cast<double>(flags.end()) <= sampled, "sampled", "round {} of {} is flagged before its time", round,
         name);
-  check(feed.deleted.within(flags).empty(), "wanted", "round {} of {} is flagged, and its samples were deleted", round,
-        name);
+  check(in_pairs(flags) == flags, "sampled", "round {} of {} has half a flag", round, name);
+  check(in_pairs(feed.deleted.within(flags)).empty(), "wanted",
+        "round {} of {} is flagged, and its samples were deleted", round, name);
   for (const auto& [machine, debt] : feed.debts) {
-    check(debt.is_excused || debt.held.within(feed.flagged.missing(flags)).empty(), "held",
+    check(debt.is_excused || in_pairs(debt.held.within(feed.flagged.missing(flags))).empty(), "held",
           "round {} of {} is flagged, though {} heard it", round, name, machine);
   }
   feed.flagged.add(flags);
@@ -107,7 +119,7 @@ void Sky::judge_deletion(const std::string& name, const ByteSet& bytes) {
   Feed& feed = feeds_.at(name);
   const Round last = (wanted.end() - 1) / layout.frame_bytes;
   check(is_saved(*log, last), "wanted", "samples of round {} of {} were deleted before it was saved", last, name);
-  check(feed.flagged.within(wanted).empty(), "wanted", "samples of flagged round {} of {} were deleted",
+  check(in_pairs(feed.flagged.within(wanted)).empty(), "wanted", "samples of flagged round {} of {} were deleted",
         feed.flagged.within(wanted).next(0) / layout.frame_bytes, name);
   feed.deleted.add(wanted);
 }

@@ -16,10 +16,11 @@ constexpr std::uint32_t kGivenUp = 0xFFFF;
 }  // namespace
 
 void Antennas::add_sources(Scenario& scenario, Random& random) {
+  // Every machine gets every antenna's packets, and any may be lost for good.
   static const Source kSources[] = {{"print {from}"},
                                     {"print"},
                                     {"send {from}"},
-                                    {"listen {node}", false, SourceKind::receiver},
+                                    {"listen --listen 239.0.0.1:7148 {node}", false, SourceKind::receiver},
                                     {"listen {node}", true, SourceKind::receiver},
                                     {"listen {node}", true, SourceKind::receiver}};
   scenario.rivals = scenario.erasure = false;  // Both need a client that sends the same bytes again.

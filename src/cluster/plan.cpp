@@ -221,6 +221,8 @@ void check_plan(const Plan& plan) {
     well_formed(feed < plan.logs.size() && (list.empty() || list.rbegin()->first < plan.machines.size()),
                 "a plan with a receiver on no machine");
   }
+  well_formed(plan.backlog_s.empty() || plan.backlog_s.rbegin()->first < plan.machines.size(),
+              "a plan with a backlog on no machine");
   well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");

@@ -178,6 +178,7 @@ struct Plan : Directory {
   // By feed that has a receiver: the machines that may have samples which its log lacks.
   std::map<LogId, std::map<MachineId, Listing>> listed;
   std::uint32_t bridge_s = 0;  // For how long the receivers have room to wait; 0 until some have been listed.
+  std::map<MachineId, std::uint32_t> backlog_s;  // Of machines on which many samples wait. Each is awaited so long.
   EarlierSources earlier;
   FailureCause failure_cause;  // Comes with `failure`.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
@@ -186,7 +187,8 @@ struct Plan : Directory {
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, earlier.second, numbering, furthest, flagged, earlier.third, hangs, first_submitted_at,
             kept_schedule, source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host,
-            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s, failure_cause)
+            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s, failure_cause,
+            backlog_s)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

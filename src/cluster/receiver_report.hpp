@@ -19,9 +19,8 @@ struct ReceiverReport {
   std::uint64_t kept_bytes = 0;
   std::uint64_t dropped_bytes = 0;
   std::string trouble;
-  bool has_heard = false;  // One of its streams for that feed has had a sample.
   TL_FIELDS(feed, reception, unchanged_ms, pid, is_outdated, is_lossy, unlogged, unlogged_bytes, kept, kept_bytes,
-            dropped_bytes, trouble, has_heard)
+            dropped_bytes, trouble)
 };
 
 }  // namespace tidelock

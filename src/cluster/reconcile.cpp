@@ -280,6 +280,7 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   for (auto& [feed, list] : plan.listed) {
     for (const auto& [machine, listing] : std::exchange(list, {})) list[ids[machine]] = listing;
   }
+  for (const auto& [machine, seconds] : std::exchange(plan.backlog_s, {})) plan.backlog_s[ids[machine]] = seconds;
   for (LogLayout& log : plan.logs) {
     for (Segment& segment : log.sealed) renumber_each(segment.holders);
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);

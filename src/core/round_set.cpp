@@ -33,9 +33,11 @@ void RoundSet::add(const RoundSet& other) {
     for (const Rounds run : other.runs_) add(run);
     return;
   }
-  std::vector<Rounds> all(runs_.size() + other.runs_.size());
-  std::ranges::merge(runs_, other.runs_, all.begin(), {}, &Rounds::first, &Rounds::first);
-  runs_.clear();
+  // Most sets grow at their ends, so the runs before the other's are left as they are.
+  const auto later = std::ranges::lower_bound(runs_, other.runs_.front().first, {}, &Rounds::end);
+  std::vector<Rounds> all((runs_.end() - later) + other.runs_.size());
+  std::ranges::merge(std::span(later, runs_.end()), other.runs_, all.begin(), {}, &Rounds::first, &Rounds::first);
+  runs_.erase(later, runs_.end());
   for (const Rounds run : all) add(run);
 }
 
@@ -80,9 +82,12 @@ bool RoundSet::covers(const RoundSet& other) const {
 
 RoundSet RoundSet::missing(const RoundSet& wanted) const {
   RoundSet gaps;
-  for (const Rounds run : wanted.runs_) {
-    const RoundSet more = missing(run);
-    for (const Rounds gap : more.runs_) gaps.add(gap);
+  for (Rounds rest : wanted.runs_) {
+    for (const Rounds run : overlapping(runs_, rest)) {
+      gaps.add({rest.first, run.first});
+      rest.first = run.end;
+    }
+    gaps.add(rest);
   }
   return gaps;
 }

@@ -20,6 +20,21 @@ using StreamId = std::uint64_t;
 using ByteSpan = Rounds;  // Of a feed.
 using ByteSet = RoundSet;
 
+inline ByteSpan hull_of(const ByteSet& bytes) {
+  return bytes.empty() ? ByteSpan{} : ByteSpan{bytes.next(0), bytes.end()};
+}
+
+// A board with a dead input leaves a gap in each block, so a long wait has millions. No look copies them all.
+inline constexpr std::size_t kMostExactRuns = 4096;
+
+// A set that is exact from some byte on for so many runs. Further runs, and earlier ones, may be joined over their
+// gaps.
+struct Outline {
+  ByteSet bytes;
+  Round exact_end = kForever;
+};
+Outline outline_of(const ByteSet& bytes, Round from, std::size_t most_runs = kMostExactRuns);
+
 // All that a receiver is told. Runs whose jobs are equal share one stream.
 struct StreamJob {
   std::string command;  // With no placeholder left in it.
@@ -41,12 +56,14 @@ enum class Reception : std::uint8_t {
 struct StreamState {
   Reception reception = Reception::closed;
   int pid = 0;
-  ByteSet held;           // The true samples that read() can give, from memory or disk.
+  ByteSet held;           // The true samples that read() can give, from memory or disk, as an Outline.
   Round settled = 0;      // It will add no byte below this, unless its stamps go back.
   Duration silent_for{};  // By the receiver's own clock.
   Duration hold{};  // For how long its command says that another machine is to be awaited; 0 if that is not known.
   std::uint64_t dropped_bytes = 0;  // Wanted, and given up for want of room.
   std::string trouble;              // How its last process ended, or what the present one complains of.
+  Round exact_end = kForever;       // Of `held`.
+  bool fails_to_start = false;      // It has no process, its last one failed, and it has never had a sample.
 };
 
 // What one feed of one run still needs of a stream. A byte is deleted only when no bookmark has it.
@@ -75,7 +92,8 @@ class Streams {
   // idempotent and cheap. A stream stays open while any run's feed has it open.
   virtual void open(const StreamJob& job, RunId run, LogId feed) = 0;
   virtual void close(StreamId stream, RunId run, LogId feed) = 0;
-  virtual StreamState look(StreamId stream) = 0;  // Cheap enough for every few milliseconds.
+  virtual StreamState look_from(StreamId stream, Round byte) = 0;  // Cheap enough for every few milliseconds.
+  StreamState look(StreamId stream) { return look_from(stream, 0); }
   // What it has of that span, in order.
   virtual void read(StreamId stream, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) = 0;
 

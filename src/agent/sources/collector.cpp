@@ -77,10 +77,17 @@ void Collector::welcome(ConnectionPtr connection, const Volunteering& volunteeri
   follow_volunteers();
 }
 
-void Collector::dismiss_sources_but(std::uint64_t token) {
+// A capture can be given again. So what it had offered is no sign of a gap, once it has gone.
+void Collector::dismiss(const std::function<bool(const Supplier&)>& is_dismissed) {
   std::erase_if(suppliers_, [&](const auto& known) {
-    return known.second.sender().token != 0 && known.second.sender().token != token;
+    if (!is_dismissed(known.second)) return false;
+    if (known.second.is_capture()) heard_end_.reset();
+    return true;
   });
+}
+
+void Collector::dismiss_sources_but(std::uint64_t token) {
+  dismiss([&](const Supplier& supplier) { return supplier.sender().token != 0 && supplier.sender().token != token; });
 }
 
 Reception Collector::reception_of_volunteers() const {
@@ -93,7 +100,7 @@ Reception Collector::reception_of_volunteers() const {
 
 // It writes in the name of a volunteer's host, so that the head is drawn there unless it has one beside it.
 void Collector::follow_volunteers() {
-  std::erase_if(suppliers_, [](const auto& known) { return known.second.has_left(); });
+  dismiss(&Supplier::has_left);
   HostId host = 0;
   for (const auto& [id, supplier] : suppliers_) {
     const HostId its_host = supplier.is_in_touch() ? supplier.sender().host : 0;
@@ -114,6 +121,13 @@ void Collector::note_set_aside(const std::set<MachineId>& machines) {
     supplier.note_set_aside(!supplier.is_volunteer() && machines.contains(static_cast<MachineId>(id)));
 }
 
+void Collector::note_backlogs(const std::map<MachineId, std::uint32_t>& seconds) {
+  for (auto& [id, supplier] : suppliers_) {
+    const auto found = supplier.is_volunteer() ? seconds.end() : seconds.find(static_cast<MachineId>(id));
+    supplier.note_backlog(found != seconds.end() ? found->second * 1s : 0s);
+  }
+}
+
 void Collector::tick() {
   const Time now = access_.loop.now();
   const Duration elapsed = std::min(now - std::exchange(ticked_at_, now), kLongestTick);
@@ -124,15 +138,16 @@ void Collector::tick() {
   if (layout().tail.first > next_) go_on_from(layout().tail.first);
   if (is_open && !writer_ && !lacks_end_) open();
   if (is_open && now - found_at_ > kFindPeriod) find_end();
+  if (is_open) unheard_for_ += elapsed;
 
   const bool is_pressing =
       writer_ && next_ < end_ && (own_end() == kForever || heard_end_ > got_.reach(byte_of(next_)));
   for (auto& [machine, supplier] : suppliers_) {
     if (is_open) supplier.wait(elapsed);
     supplier.check_connection();
-    const Duration period = supplier.is_own()                       ? 0ms
-                            : is_pressing && !supplier.is_awaited() ? kPressingPeriod
-                                                                    : kTellPeriod;
+    const Duration period = supplier.is_own() || (supplier.is_reading() && supplier.is_in_touch()) ? 0ms
+                            : is_pressing && !supplier.is_awaited()                                ? kPressingPeriod
+                                                                                                   : kTellPeriod;
     if (!supplier.is_busy() && now - supplier.asked_at() >= period) ask(supplier);
   }
   follow_hold();
@@ -237,6 +252,7 @@ void Collector::note_heard() {
   }
   if (end == before) return;
   heard_at_ = access_.loop.now();
+  unheard_for_ = 0s;
   silence_.note_broken();
   // What had gathered before this collector began says nothing of how the stream comes.
   if (heard_end_) silence_.note_heard(std::min(first, end) / frame_bytes(), end / frame_bytes(), heard_at_);
@@ -259,8 +275,11 @@ void Collector::fetch() {
   for (const auto& [machine, supplier] : suppliers_) lacking.remove(supplier.coming());
   const auto ask_for_offer = [&](SupplierId machine, Supplier& supplier) {
     for (const auto& [id, stream] : supplier.streams()) {
-      ByteSpan wanted = hull_of(stream.offers(lacking));
-      if (wanted.empty() || supplier.is_busy()) continue;
+      if (supplier.is_busy() || supplier.is_reading()) return;
+      // Beyond its exact news, it might be asked to read only for the gaps that every stream has.
+      const ByteSpan known{0, std::max(stream.exact_end, byte_of(next_ + 1))};
+      ByteSpan wanted = hull_of(stream.offers(lacking).within(known));
+      if (wanted.empty()) continue;
       // Whole rounds, so that it can be seen whether the two streams agree.
       if (last_origin_ != Origin{machine, id}) wanted = bytes_of(rounds_of(wanted, frame_bytes()), frame_bytes());
       lacking.remove(wanted);
@@ -269,7 +288,7 @@ void Collector::fetch() {
   };
   Supplier& own = suppliers_.at(access_.self);
   ask_for_offer(access_.self, own);
-  if (!own.is_awaited()) {
+  if (!own.is_awaited() && !own.is_stalled()) {
     for (const auto& [id, stream] : own.streams()) lacking.remove(stream.offers(lacking));
   }
   lacking.remove({own_end(), kForever});
@@ -283,6 +302,10 @@ void Collector::ask(Supplier& supplier, StreamId stream, ByteSpan wanted) {
   const Round heard_end = heard_end_.value_or(0);
   const Round from = heard_end > 0 ? std::min(byte_of(next_), heard_end) : byte_of(next_);
   Pull pull{access_.directory.run, 0, feed_, layout().tail.epoch, acked_, {}, from, stream, wanted};
+  for (const auto& [id, other] : suppliers_) {
+    for (const auto& [name, news] : other.streams())
+      pull.is_heard |= news.is_open && news.reception == Reception::hearing && news.settled > 0;
+  }
   if (supplier.is_volunteer()) {
     pull.notice = notice_;
     for (const auto& [id, other] : suppliers_) {
@@ -350,11 +373,30 @@ Round Collector::flag_end() {
     offered = std::min(offered, supplier.first_offered(lacking));
     silent_for = std::min(silent_for, supplier.silent_for());
   }
+  // An antenna to which nobody can listen is as good as silent. Without a receiver, that is for the stand-in to say.
+  if (silent_for == kNever)
+    silent_for = options_.sender.token != 0 && unheard_for_ >= options_.hold ? unheard_for_ : 0s;
   const bool was_flagging = silence_.is_flagging();
-  const Round silent_end = silence_.flag_end(silent_for == kNever ? 0s : silent_for, next_, now);
+  const Round silent_end = silence_.flag_end(silent_for, next_, now);
   if (!was_flagging && silence_.is_flagging())
     spdlog::warn("{} is silent, and is flagged from round {}", layout().title(), next_);
   return std::min(offered, std::max(denied, byte_of(silent_end)));
+}
+
+// A flag is a pair of bytes, from an even place. Half of one would pass for a sample, so its partner is given up too.
+void Collector::flag_halves(ByteSpan span) {
+  if (frame_bytes() % 2 != 0) return;
+  const ByteSet sound = got_.within(span);
+  for (const ByteSpan run : sound.runs()) {
+    if (run.end % 2 != 0) {
+      Buffer& last = std::prev(samples_.lower_bound(run.end))->second;
+      last = last.slice(0, last.size() - 1);
+    }
+    if (run.first % 2 != 0) {
+      const Buffer rest = samples_.extract(run.first).mapped().slice(1);
+      if (!rest.empty()) samples_.emplace(run.first + 1, rest);
+    }
+  }
 }
 
 void Collector::push() {
@@ -366,6 +408,7 @@ void Collector::push() {
     RoundSet flagged;
     for (const ByteSpan gap : gaps.runs()) flagged.add(rounds_of(gap, frame_bytes()));
     writer_->flag(flagged);
+    flag_halves(span);
     writer_->push_parts(parts_of(span));
     pushed_.add(got_.within(span));
     got_.remove(span);

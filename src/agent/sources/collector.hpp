@@ -36,6 +36,7 @@ class Collector {
   bool has_volunteers() const { return suppliers_.rbegin()->first >= kFirstVolunteer; }
   Reception reception_of_volunteers() const;  // The best, of the live ones.
   void note_set_aside(const std::set<MachineId>& machines);
+  void note_backlogs(const std::map<MachineId, std::uint32_t>& seconds);
   void follow(const ClockSettings& clock);
   void end_at(Round end) { end_ = end; }
   void note_sampled(Round round) { sampled_ = round; }  // By a clock. A gap up to there is believed, however long.
@@ -56,6 +57,7 @@ class Collector {
   std::size_t frame_bytes() const { return layout().frame_bytes; }
   Round byte_of(Round round) const { return first_byte_of(round, frame_bytes()); }
   Supplier& add_supplier(SupplierId id);
+  void dismiss(const std::function<bool(const Supplier&)>& is_dismissed);
   void follow_volunteers();
   void look_for_old_flags();
   void tick();
@@ -74,6 +76,7 @@ class Collector {
   ByteSet take(Origin origin, const std::vector<SampleSpan>& samples);
   Buffers parts_of(ByteSpan span) const;
   Round flag_end();
+  void flag_halves(ByteSpan span);
   void push();
   void claim();
 
@@ -107,6 +110,7 @@ class Collector {
   Time found_at_ = -kNever;
   Time other_wrote_at_ = -kNever;
   Time heard_at_;
+  Duration unheard_for_{};  // While the feed was open.
   Time ticked_at_;
   Ticker ticker_;
   Lifetime life_;

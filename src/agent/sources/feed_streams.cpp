@@ -56,6 +56,7 @@ void FeedStreams::take_up(const StreamJob& job, Round end) {
   const ByteSpan wanted{logged_end(), first_byte_of(end, layout().frame_bytes)};
   if (streams_.look(stream).held.within(wanted).empty() || entries_.contains(stream)) return;
   entries_[stream] = {{access_.directory.run, feed_, wanted}, Use::closing, access_.loop.now()};
+  entries_.at(stream).awaits_successor = true;
   streams_.mark(stream, entries_.at(stream).mark);
   look();
 }
@@ -80,17 +81,34 @@ void FeedStreams::answer(const Pull& pull, AnswerPull done) {
   if (!pull.only_reads && pull.epoch >= layout().tail.epoch) committed_ = pull.committed;
   sound_.add(pull.sound);
   forget_oldest_runs(sound_);
+  for (auto& [stream, entry] : entries_) {
+    if (pull.is_heard && std::exchange(entry.awaits_successor, false)) entry.closed_at = access_.loop.now();
+  }
+  if (pull.wanted.empty() || !entries_.contains(pull.stream)) return done(news_from(pull.from), {});
+  if (pull.only_reads)
+    return streams_.read(pull.stream, pull.wanted, life_.guard(std::bind_front(std::move(done), news_from(pull.from))));
+  reads_.answer(pull, [this, from = pull.from, done = std::move(done)](const LastingReads::Samples& samples) {
+    Pulled pulled = news_from(from);
+    pulled.is_reading = !samples;
+    samples ? done(pulled, *samples) : done(pulled, {});
+  });
+}
+
+Pulled FeedStreams::news_from(Round byte) const {
   Pulled pulled{.list = list_};
   for (const auto& [stream, entry] : entries_) {
-    StreamState state = streams_.look(stream);
+    StreamState state = streams_.look_from(stream, byte);
     if (entry.use == Use::ended) state.held.remove({entry.mark.wanted.end, kForever});  // Another run may delete these.
-    pulled.streams.push_back({stream, entry.use == Use::ended ? Reception::closed : state.reception,
-                              held_from(state.held, pull.from), state.settled,
+    // A receiver that cannot start will never have what was sent before now, and so is not to be awaited.
+    if (entry.use == Use::ended || state.fails_to_start) state.reception = Reception::closed;
+    state.held.remove({0, byte});
+    Outline held = outline_of(state.held, byte);
+    pulled.streams.push_back({stream, state.reception, std::move(held.bytes), state.settled,
                               static_cast<std::uint32_t>(state.silent_for / 1ms),
-                              static_cast<std::uint32_t>(std::min<Duration>(state.hold, 24h) / 1ms)});
+                              static_cast<std::uint32_t>(std::min<Duration>(state.hold, 24h) / 1ms),
+                              std::min(held.exact_end, state.exact_end), entry.use == Use::open});
   }
-  if (pull.wanted.empty() || !entries_.contains(pull.stream)) return done(pulled, {});
-  streams_.read(pull.stream, pull.wanted, life_.guard(std::bind_front(std::move(done), std::move(pulled))));
+  return pulled;
 }
 
 void FeedStreams::look() {
@@ -113,8 +131,9 @@ void FeedStreams::look() {
         return (other.run != before.run || other.feed != feed_) && other.wanted.end > reach_of(state);
       });
     };
-    if (entry.use == Use::closing &&
-        (state.reception == Reception::closed || (now > entry.closed_at + kLongestClosing && goes_on()))) {
+    const bool may_end =
+        now > entry.closed_at + kLongestClosing && !(entry.awaits_successor && access_.directory.under_way());
+    if (entry.use == Use::closing && (state.reception == Reception::closed || (may_end && goes_on()))) {
       entry.use = Use::ended;
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, state.held.end());
     }
@@ -122,7 +141,7 @@ void FeedStreams::look() {
     // The round in which a stream ends never becomes whole.
     if (has_stopped && entry.mark.wanted.end < logged_end() + layout().frame_bytes)
       entry.mark.wanted.end = std::min(entry.mark.wanted.end, logged_end());
-    if (!access_.directory.unproven) pass(stream, entry, state);
+    if (!access_.directory.unproven) pass(stream, entry);
     if (entry.use != Use::ended) best = std::max(best, state.reception);
     if (entry.use == Use::open && state.pid != 0) pids[state.reception] = state.pid;
     const Bookmark& mark = entry.mark;
@@ -144,19 +163,24 @@ void FeedStreams::look() {
 }
 
 // The bookmark stays behind the receiver too, since a late stream brings samples for rounds that have been flagged.
-void FeedStreams::pass(StreamId stream, Entry& entry, const StreamState& state) {
+void FeedStreams::pass(StreamId stream, Entry& entry) {
   Bookmark& mark = entry.mark;
   if (committed_ && logged_end() < mark.wanted.first) {  // A forced seal has taken the log back.
     mark.wanted.first = logged_end();
     mark.kept.remove(mark.wanted);
   }
-  const Round end = std::min({logged_end(), reach_of(state), mark.wanted.end});
-  if (end <= mark.wanted.first) return;
-  const ByteSet doubtful = mark.kept.missing(sound_.missing(state.held.within(ByteSpan{mark.wanted.first, end})));
-  const ByteSpan passed{mark.wanted.first, std::min(end, doubtful.next(0))};
-  if (stream == present_) count_losses(entry, state, passed);
-  mark.wanted.first = passed.end;
-  if (!doubtful.empty() && !is_checking_) check(stream, doubtful.runs().front());
+  for (bool has_more = true; has_more;) {
+    const StreamState state = streams_.look_from(stream, mark.wanted.first);
+    const Round end = std::min({logged_end(), reach_of(state), mark.wanted.end, state.exact_end});
+    if (end <= mark.wanted.first) return;
+    const ByteSet doubtful = mark.kept.missing(sound_.missing(state.held.within(ByteSpan{mark.wanted.first, end})));
+    const ByteSpan passed{mark.wanted.first, std::min(end, doubtful.next(0))};
+    if (stream == present_) count_losses(entry, state, passed);
+    mark.wanted.first = passed.end;
+    if (!doubtful.empty() && !is_checking_)
+      check(stream, doubtful.within(ByteSpan{passed.end, passed.end + kPullBytes}));
+    has_more = passed.end == state.exact_end;
+  }
 }
 
 void FeedStreams::count_losses(Entry& entry, const StreamState& state, ByteSpan passed) {
@@ -168,17 +192,19 @@ void FeedStreams::count_losses(Entry& entry, const StreamState& state, ByteSpan 
   losses_.lacked += state.held.missing(logged).count();
 }
 
-void FeedStreams::check(StreamId stream, ByteSpan span) {
+void FeedStreams::check(StreamId stream, const ByteSet& doubtful) {
+  const ByteSpan span = hull_of(doubtful);
   const std::size_t frame_bytes = layout().frame_bytes;
   const Rounds rounds = rounds_of(span, frame_bytes);
   is_checking_ = true;
   reader_.note_committed(rounds.end);
-  reader_.read(rounds, [this, stream, span, rounds, frame_bytes](const Frames& logged) {
+  reader_.read(rounds, [this, stream, doubtful, span, rounds, frame_bytes](const Frames& logged) {
     if (logged.end() > rounds.first) {
       const ByteSpan part = span.within(bytes_of({rounds.first, logged.end()}, frame_bytes));
-      return streams_.read(stream, part, life_.guard([this, stream, part, logged](const auto& samples) {
-        compare(stream, part, logged, samples);
-      }));
+      return streams_.read(stream, part,
+                           life_.guard([this, stream, bytes = doubtful.within(part), logged](const auto& samples) {
+                             compare(stream, bytes, logged, samples);
+                           }));
     }
     // Rounds that were trimmed are not wanted. Those that were lost may have their last copy here.
     const Round kept_from = layout().kept(rounds).next(rounds.first);
@@ -193,7 +219,7 @@ void FeedStreams::check(StreamId stream, ByteSpan span) {
   });
 }
 
-void FeedStreams::compare(StreamId stream, ByteSpan span, const Frames& logged,
+void FeedStreams::compare(StreamId stream, const ByteSet& doubtful, const Frames& logged,
                           const std::vector<SampleSpan>& samples) {
   is_checking_ = false;
   if (!entries_.contains(stream)) return;
@@ -210,7 +236,7 @@ void FeedStreams::compare(StreamId stream, ByteSpan span, const Frames& logged,
   }
   sound_.add(same);
   Bookmark& mark = entries_.at(stream).mark;
-  mark.kept.add(same.missing(span));
+  mark.kept.add(same.missing(doubtful));
   streams_.mark(stream, mark);
   look();
 }

@@ -4,7 +4,7 @@
 // byte: by the collector's word, or else by reading the log. Any other sample that the log has passed is kept.
 #pragma once
 
-#include "agent/sources/pull.hpp"
+#include "agent/sources/lasting_reads.hpp"
 #include "cluster/receiver_report.hpp"
 #include "log/reader.hpp"
 
@@ -20,7 +20,7 @@ class FeedStreams {
   void listen(const StreamJob& job, Round end, bool can_share_its_port);
   void stop_listening();
   // Bookmarks the samples that this machine has of that job for another run, if this feed lacks them. The stream counts
-  // as closing, so this feed also gets what comes while its own receivers start.
+  // as closing until one of this feed's own receivers hears, so this feed also gets what comes while those start.
   void take_up(const StreamJob& job, Round end);
   void follow(FeedList list) { list_ = std::move(list); }
 
@@ -39,7 +39,8 @@ class FeedStreams {
     Bookmark mark;
     Use use = Use::open;
     Time closed_at{};
-    bool has_begun = false;  // Its bookmark has passed a sample.
+    bool has_begun = false;         // Its bookmark has passed a sample.
+    bool awaits_successor = false;  // It was taken up, and no receiver that this feed opened is known to hear.
   };
   // Of the true samples that the log has lately taken, how many the present stream lacked.
   struct Losses {
@@ -51,12 +52,13 @@ class FeedStreams {
 
   const LogLayout& layout() const { return access_.directory.logs[feed_]; }
   Round logged_end() const;
+  Pulled news_from(Round byte) const;
   void close(StreamId stream, Entry& entry);
   void look();
-  void pass(StreamId stream, Entry& entry, const StreamState& state);
+  void pass(StreamId stream, Entry& entry);
   void count_losses(Entry& entry, const StreamState& state, ByteSpan passed);
-  void check(StreamId stream, ByteSpan span);
-  void compare(StreamId stream, ByteSpan span, const Frames& logged, const std::vector<SampleSpan>& samples);
+  void check(StreamId stream, const ByteSet& doubtful);
+  void compare(StreamId stream, const ByteSet& doubtful, const Frames& logged, const std::vector<SampleSpan>& samples);
 
   LogAccess access_;
   Streams& streams_;
@@ -66,6 +68,7 @@ class FeedStreams {
   FeedList list_;
   std::optional<Round> committed_;  // By the collector's word.
   ByteSet sound_;
+  LastingReads reads_{access_.loop, streams_};
   LogReader reader_;
   bool is_checking_ = false;
   Losses losses_;

@@ -8,7 +8,7 @@
 namespace tidelock {
 
 inline constexpr std::size_t kPullBytes = 8 * kMiB;  // The most that is asked for at once, unless one frame is larger.
-inline constexpr std::size_t kMostPulledRuns = 4096;
+inline constexpr std::size_t kMostPulledRuns = kMostExactRuns;
 
 using VolunteerId = std::uint64_t;                  // Outlasts a process, if its samples do.
 inline constexpr std::size_t kMostVolunteers = 64;  // Of one feed.
@@ -26,20 +26,16 @@ inline ByteSpan bytes_of(Rounds rounds, std::size_t frame_bytes) {
   return {first_byte_of(rounds.first, frame_bytes), first_byte_of(rounds.end, frame_bytes)};
 }
 
-inline ByteSpan hull_of(const ByteSet& bytes) {
-  return bytes.empty() ? ByteSpan{} : ByteSpan{bytes.next(0), bytes.end()};
-}
-
+// Of Pull::sound. What is forgotten has to be compared with the log, so this allows for the gaps of a whole catch-up.
 inline void forget_oldest_runs(ByteSet& bytes) {
+  constexpr std::size_t kKeptRuns = 32 * kMostPulledRuns;
   const std::vector<ByteSpan>& runs = bytes.runs();
-  if (runs.size() > kMostPulledRuns) bytes.remove({0, runs[runs.size() - kMostPulledRuns].first});
+  if (runs.size() > 2 * kKeptRuns) bytes.remove({0, runs[runs.size() - kKeptRuns].first});
 }
 
 // See StreamNews::held.
 inline ByteSet held_from(const ByteSet& held, Round first) {
-  ByteSet told = held.within(ByteSpan{first, kForever});
-  if (told.runs().size() > kMostPulledRuns) told.add({told.runs()[kMostPulledRuns].first, told.end()});
-  return told;
+  return outline_of(held, first).bytes.within(ByteSpan{first, kForever});
 }
 
 struct Pull {
@@ -56,7 +52,10 @@ struct Pull {
   std::vector<VolunteerId> volunteers;  // For a volunteer: those that a later head is to await.
   std::string notice;                   // See Acked.
   bool only_reads = false;              // It is not the head's, and says nothing of the log.
-  TL_FIELDS(run, to, feed, epoch, committed, sound, from, stream, wanted, volunteers, notice, only_reads)
+  std::uint64_t read = 0;  // Names the reading of `wanted`, which may outlast this question; see lasting_reads.hpp.
+  bool is_heard = false;   // A receiver that is open for this feed has samples, and hears.
+  TL_FIELDS(run, to, feed, epoch, committed, sound, from, stream, wanted, volunteers, notice, only_reads, read,
+            is_heard)
 };
 
 // A receiver that no plan lists opens its connection to the head with this. The head then pulls, as from a machine.
@@ -80,7 +79,9 @@ struct StreamNews {
   Round settled = 0;
   std::uint32_t silent_ms = 0;
   std::uint32_t hold_ms = 0;
-  TL_FIELDS(stream, reception, held, settled, silent_ms, hold_ms)
+  Round exact_end = kForever;  // Of `held`, if that is known.
+  bool is_open = true;         // For this feed.
+  TL_FIELDS(stream, reception, held, settled, silent_ms, hold_ms, exact_end, is_open)
 };
 
 // The machines that a version of the plan lists for a feed.
@@ -96,7 +97,8 @@ struct Pulled {
   std::vector<StreamNews> streams;
   ByteSet given;
   FeedList list;
-  TL_FIELDS(streams, given, list)
+  bool is_reading = false;  // What is wanted has yet to come from the disk, so none of it is given or denied.
+  TL_FIELDS(streams, given, list, is_reading)
 };
 
 using AnswerPull = std::function<void(const Pulled&, const std::vector<SampleSpan>&)>;

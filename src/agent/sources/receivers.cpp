@@ -1,6 +1,7 @@
 #include "agent/sources/receivers.hpp"
 
 #include "agent/sources/placeholders.hpp"
+#include "cluster/stream_home.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -54,8 +55,9 @@ FeedList Receivers::suppliers_of(LogId id) const {
   FeedList list = list_of(id);
   if (listed_by_others_.empty() || !plan_.has_receiver(id)) return list;
   std::set<MachineId> machines(list.machines.begin(), list.machines.end());
+  const StreamHome home(plan_, *graph_, id);
   for (auto [next, end] = listed_by_others_.equal_range(command_of(plan_, id)); next != end; ++next) {
-    if (next->second < plan_.machines.size()) machines.insert(next->second);
+    if (next->second < plan_.machines.size() && home.admits(next->second)) machines.insert(next->second);
   }
   list.machines.assign(machines.begin(), machines.end());
   return list;
@@ -120,7 +122,8 @@ void Receivers::take_up_streams() {
   for (const auto& [id, source] : plan_.options.sources) {
     if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
     const StreamJob job = job_of(id);
-    if (std::ranges::count(streams, streams_->name_of(job)) > 0) feed_of(id).own.take_up(job, plan_.options.rounds);
+    if (std::ranges::count(streams, streams_->name_of(job)) > 0 && StreamHome(plan_, *graph_, id).admits(access_.self))
+      feed_of(id).own.take_up(job, plan_.options.rounds);
   }
 }
 
@@ -192,6 +195,7 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
   feed.collector->follow(suppliers_of(id));
   feed.collector->follow(plan_.options.clock);
   feed.collector->note_set_aside(set_aside_);
+  feed.collector->note_backlogs(plan_.backlog_s);
   feed.collector->end_at(plan_.options.rounds);
   // Stamps follow UTC, or in a rehearsal the time since the submission.
   const std::int64_t origin_s = std::min(start_.value_or(INT64_MAX), first_submitted_s(plan_));

@@ -20,7 +20,7 @@ Supplier::Supplier(LogAccess access, MachineId machine, FeedStreams* own, const 
       on_answer_(std::move(on_answer)) {}
 
 ByteSpan Supplier::coming() const {
-  return question_ && access_.loop.now() - heard_at_ < kOverdue ? question_->wanted : ByteSpan{};
+  return read_ && unanswered_for_ < kOverdue && !is_stalled() ? read_->wanted : ByteSpan{};
 }
 
 void Supplier::note_sound(const ByteSet& bytes) {
@@ -30,6 +30,7 @@ void Supplier::note_sound(const ByteSet& bytes) {
 
 void Supplier::wait(Duration time) {
   unanswered_for_ += time;
+  if (read_) read_->lasted += time;
   for (auto& [id, stream] : streams_) {
     stream.unchanged_for += time;
     if (stream.reception == Reception::hearing) stream.chased_for += time;
@@ -41,7 +42,10 @@ void Supplier::ask(Pull pull, Round heard_end) {
   if (!is_own() && !connect()) return;
   pull.to = dialled_;
   pull.sound = untold_;
-  question_ = {pull.stream, pull.wanted, pull.from, heard_end, untold_.end()};
+  if (!read_ && !pull.wanted.empty())
+    read_ = {access_.loop.random(), pull.stream, pull.wanted, streams_.at(pull.stream).held.within(pull.wanted)};
+  if (read_) std::tie(pull.read, pull.stream, pull.wanted) = std::tie(read_->name, read_->stream, read_->wanted);
+  question_ = {pull.from, heard_end, untold_.end()};
   if (!is_own()) return send(*connection_, pull);
   own_->answer(pull, life_.guard([this](const Pulled& pulled, const std::vector<SampleSpan>& samples) {
     take(pulled, samples);
@@ -57,6 +61,7 @@ void Supplier::attach(ConnectionPtr connection, const Volunteering& volunteering
   listen();
   // It may be a new process, which has yet to say what it has.
   streams_.clear();
+  read_.reset();
   answered_after_.reset();
   unanswered_for_ = 0s;
   asked_at_ = -kNever;
@@ -112,14 +117,15 @@ void Supplier::hang_up() {
 void Supplier::receive(const Message& message) {
   const auto pulled = expect<Pulled>(message);
   well_formed(question_.has_value(), "an answer to no question");
-  take(pulled, samples_of(pulled, message.body, question_->wanted));
+  take(pulled, samples_of(pulled, message.body, read_ ? read_->wanted : ByteSpan{}));
   on_answer_();
 }
 
 void Supplier::take(const Pulled& pulled, const std::vector<SampleSpan>& samples) {
   const Question question = *std::exchange(question_, std::nullopt);
   heard_at_ = access_.loop.now();
-  unanswered_for_ = 0s;
+  // A disk that has hung gets its machine taken for down, and the samples there are then out of reach.
+  if (!pulled.is_reading || is_volunteer() || access_.directory.machines[machine_].up) unanswered_for_ = 0s;
   answered_after_ = question.heard_end;
   known_from_ = question.from;
   untold_.remove({0, question.sound_end});
@@ -131,12 +137,18 @@ void Supplier::take(const Pulled& pulled, const std::vector<SampleSpan>& samples
     Stream& stream = streams_[news.stream];
     update(stream, news, question.heard_end);
     stream.useless.remove({0, question.from});
-    if (news.stream != question.stream || question.wanted.empty()) continue;
-    ByteSet withheld = news.held.within(question.wanted);
-    for (const SampleSpan& span : samples) withheld.remove({span.first, span.first + span.values.size()});
-    stream.useless.add(withheld);
-    stream.useless.add(take_(news.stream, samples));
   }
+  if (read_ && !pulled.is_reading) finish_read(samples);
+}
+
+void Supplier::finish_read(const std::vector<SampleSpan>& samples) {
+  const Read read = *std::exchange(read_, std::nullopt);
+  if (!streams_.contains(read.stream)) return;
+  Stream& stream = streams_.at(read.stream);
+  ByteSet given;
+  for (const SampleSpan& span : samples) given.add({span.first, span.first + span.values.size()});
+  stream.useless.add(given.missing(read.offered).within(stream.held));
+  stream.useless.add(take_(read.stream, samples));
 }
 
 void Supplier::update(Stream& stream, const StreamNews& news, Round heard_end) const {

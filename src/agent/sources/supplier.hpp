@@ -3,7 +3,8 @@
 // A stream denies a byte if it has settled past it, or was closed or still silent after later samples were known.
 // One that was behind the others may only have halted, and must have been silent for half of `hold`.
 // "Not yet" is no denial. A machine that does not answer, or a stream that does not move, is awaited for `hold`. It is
-// then excused until it does.
+// then excused until it does. A machine with a backlog is awaited for as long as that, and one that is up and says that
+// it is still reading is not away.
 //
 // A volunteer is judged as a machine is. It is a receiver that no plan lists, and so it makes the connection itself.
 #pragma once
@@ -38,14 +39,17 @@ class Supplier {
   bool is_volunteer() const { return machine_ == kNoMachine; }
   void attach(ConnectionPtr connection, const Volunteering& volunteering);
   const Sender& sender() const { return sender_; }
+  bool is_capture() const { return !is_live_; }
   bool is_live_volunteer() const { return is_volunteer() && is_live_; }
   bool has_left() const;  // A volunteer that need not be awaited.
   // Its best stream's, or `closed` if it has been awaited in vain.
   Reception reception() const;
 
   bool is_busy() const { return question_.has_value(); }
+  bool is_reading() const { return read_.has_value(); }                // It cannot be asked for other samples.
+  bool is_stalled() const { return read_ && read_->lasted >= hold_; }  // Others are to be asked for the same.
   Time asked_at() const { return asked_at_; }
-  ByteSpan coming() const;  // What it has been asked for, unless the answer is overdue.
+  ByteSpan coming() const;  // What it is reading, unless it is stalled or its answer is overdue.
   const std::map<StreamId, Stream>& streams() const { return streams_; }
   const FeedList& list() const { return list_; }
 
@@ -55,8 +59,9 @@ class Supplier {
   void wait(Duration time);  // Only time in which the feed is open counts.
   void check_connection();
   void note_set_aside(bool is_so) { is_set_aside_ = is_so; }  // It counts as down, and yet may answer.
+  void note_backlog(Duration time) { backlog_ = time; }
 
-  bool is_excused() const { return unanswered_for_ >= hold_; }
+  bool is_excused() const { return unanswered_for_ >= std::max(hold_, backlog_); }
   bool is_awaited() const;
   bool is_in_touch() const { return connection_ != nullptr; }
   Round denied_end() const;  // It will get no more below this byte, or is excused.
@@ -67,9 +72,15 @@ class Supplier {
   Duration silent_for() const;
 
  private:
-  struct Question {
+  // It lasts until its samples have come, through any number of questions and connections.
+  struct Read {
+    std::uint64_t name = 0;
     StreamId stream = 0;
     ByteSpan wanted;
+    ByteSet offered;  // Before it began.
+    Duration lasted{};
+  };
+  struct Question {
     Round from = 0;
     Round heard_end = 0;
     Round sound_end = 0;
@@ -81,6 +92,7 @@ class Supplier {
   void hang_up();
   void receive(const Message& message);
   void take(const Pulled& pulled, const std::vector<SampleSpan>& samples);
+  void finish_read(const std::vector<SampleSpan>& samples);
   void update(Stream& stream, const StreamNews& news, Round heard_end) const;
 
   LogAccess access_;
@@ -95,6 +107,8 @@ class Supplier {
   bool is_set_aside_ = false;
   Incarnation dialled_ = 0;
   std::optional<Question> question_;
+  std::optional<Read> read_;
+  Duration backlog_{};
   Time asked_at_ = -kNever;
   Time heard_at_{};  // Or when it was asked.
   Duration unanswered_for_{};

@@ -2,12 +2,15 @@
 
 #include <cmath>
 
+#include "cluster/stream_home.hpp"
+
 namespace tidelock {
 namespace {
 
 constexpr Duration kProof = 300ms;     // Of hearing. A report is no older than this.
 constexpr Duration kTurn = 10s;        // Of each machine that is tried while none hears, or only for a better place.
 constexpr Duration kLongestStop = 5s;  // For the last samples to be logged.
+constexpr double kBacklogMargin = 1.5;
 
 Duration unchanged(const ReceiverReport& report) { return report.unchanged_ms * 1ms; }
 
@@ -22,6 +25,39 @@ std::vector<double> written_per_s(const Plan& plan, const Graph& graph) {
       bytes[id] += listing == Listing::listening ? bytes_per_s(plan.options, graph, feed) : 0;
   }
   return bytes;
+}
+
+// By machine, in seconds. One that is down or has yet to report has what it had.
+std::map<MachineId, double> backlogs_of(const Plan& plan, const Graph& graph, const RunReports& reports) {
+  std::map<MachineId, double> backlogs;
+  for (const auto& [feed, machines] : plan.listed) {
+    const double rate = bytes_per_s(plan.options, graph, feed);
+    for (const auto& [id, listing] : machines) {
+      const ReceiverReport* report = plan.machines[id].up ? reports.receiver(id, feed) : nullptr;
+      double seconds = plan.backlog_s.contains(id) ? plan.backlog_s.at(id) / kBacklogMargin : 0;
+      if (report != nullptr) seconds = rate > 0 ? static_cast<double>(report->unlogged_bytes) / rate : 0;
+      backlogs[id] = std::max(backlogs[id], seconds);
+    }
+  }
+  return backlogs;
+}
+
+// They are in the plan, since the machine that goes down may be both the head and the coordinator. All are noted at
+// once, and with a margin, so that a wait changes the plan only a few times.
+void note_backlogs(Plan& plan, const Graph& graph, const RunReports& reports) {
+  const std::map<MachineId, double> backlogs = backlogs_of(plan, graph, reports);
+  const auto is_misjudged = [&](const auto& entry) {
+    const double seconds = std::min<double>(entry.second, plan.bridge_s);
+    if (!plan.backlog_s.contains(entry.first)) return seconds > to_seconds(kTurn);
+    return seconds > plan.backlog_s.at(entry.first) || seconds < plan.backlog_s.at(entry.first) / 3.0;
+  };
+  std::erase_if(plan.backlog_s, [&](const auto& entry) { return !backlogs.contains(entry.first); });
+  if (std::ranges::none_of(backlogs, is_misjudged)) return;
+  plan.backlog_s.clear();
+  for (const auto& [id, seconds] : backlogs) {
+    const double noted = std::min<double>(std::round(seconds * kBacklogMargin), plan.bridge_s);
+    if (noted > to_seconds(kTurn)) plan.backlog_s[id] = static_cast<std::uint32_t>(noted);
+  }
 }
 
 }  // namespace
@@ -112,16 +148,18 @@ class Listeners::Step {
     for (auto& [id, listing] : list_) listing = Listing::closing;
   }
 
-  void keep_listening() {
+  void keep_listening(const StreamHome& home) {
     std::vector<MachineId> ranked = rank();
     if (reports_.calling_roll() && !ranked.empty()) return;
     if (wanted_ > 1 && restart_in_turn(ranked)) return;
     if (memory_.on_trial != kNoMachine && on(memory_.on_trial).reception == Reception::hearing)
       memory_.on_trial = kNoMachine;
     const bool lacks_one_beside = std::ranges::none_of(ranked, [&](MachineId id) { return is_beside_node(id); });
-    if (lacks_one_beside && is_fit(node_) && (reports_.settled(node_) || ranked.size() < wanted_)) open(node_);
+    if (lacks_one_beside && is_fit(node_) && (reports_.settled(node_) || ranked.size() < wanted_) && home.admits(node_))
+      open(node_);
     for (ranked = rank(); ranked.size() < wanted_; ranked = rank()) {
-      const MachineId id = choose(ranked.empty() ? kNoMachine : ranked.front());
+      MachineId id = choose(ranked.empty() ? kNoMachine : ranked.front(), home);
+      if (id == kNoMachine && home.is_fixed() && can_listen(home.machine())) id = home.machine();  // Fit or not.
       if (id == kNoMachine) return;
       open(id);
     }
@@ -137,7 +175,8 @@ class Listeners::Step {
       is_trying |= id == memory_.on_trial || proves_the_command;
     }
     if (wanted_ == 1) free_the_port(ranked);
-    if (!is_trying && std::ranges::none_of(ranked, [&](MachineId id) { return is_starting(id); })) try_another(best);
+    if (!is_trying && std::ranges::none_of(ranked, [&](MachineId id) { return is_starting(id); }))
+      try_another(best, home);
   }
 
  private:
@@ -148,6 +187,7 @@ class Listeners::Step {
   }
   bool is_up(MachineId id) const { return plan_.machines[id].up; }
   bool is_fit(MachineId id) const { return is_fit(reports_, id); }
+  bool can_listen(MachineId id) const { return id != kNoMachine && is_up(id) && !reports_.is_retired(id); }
   bool hears(MachineId id, Duration proof = kProof) const {
     return memory_.hears_since.contains(id) && memory_.hears_since.at(id) + proof <= now_;
   }
@@ -236,7 +276,7 @@ class Listeners::Step {
       close(holder);
   }
 
-  void try_another(std::span<const MachineId> best) {
+  void try_another(std::span<const MachineId> best, const StreamHome& home) {
     const auto is_down = [&](const auto& entry) { return !is_up(entry.first); };
     const bool may_be_heard_elsewhere = wanted_ > 1 || anybody_hears() || std::ranges::any_of(list_, is_down);
     const auto is_flawed = [&](MachineId id) {
@@ -248,7 +288,10 @@ class Listeners::Step {
     const bool must = std::ranges::any_of(best, is_flawed);
     const bool may_gain = wanted_ > 1 && (share_rack(last, first) || load_.streams[last] > load_.fewest + 1);
     if (!must && (!may_gain || !reports_.is_calm())) return;
-    const MachineId id = choose(first);
+    const MachineId id = choose(first, home);
+    // No successor can end its drain, so a silence does.
+    const bool is_idle = !hears(last) && on(last).reception != Reception::hearing;
+    if (id == kNoMachine && is_idle && reports_.is_leaving(last) && home.is_fixed()) return close(last);
     if (id == kNoMachine || tried_at(id) > now_ - kTurn) return;
     if (is_stuck(id)) return;  // Its old receiver has yet to free the port.
     const bool gains = std::pair(share_rack(id, first), load_.streams[id] + 1) <
@@ -259,7 +302,7 @@ class Listeners::Step {
   }
 
   // All machines are tried in turn. Each receiver takes in a whole stream, so they are spread evenly.
-  MachineId choose(MachineId partner) const {
+  MachineId choose(MachineId partner, const StreamHome& home) const {
     constexpr Duration kForgiven = 60s;
     const auto cost = [&](MachineId id) {
       const MachineId after_node = (id + plan_.machines.size() - node_) % plan_.machines.size();
@@ -268,7 +311,7 @@ class Listeners::Step {
     };
     MachineId best = kNoMachine;
     for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-      if (!is_fit(id) || plan_.listing(feed_, id) == Listing::listening) continue;
+      if (!is_fit(id) || plan_.listing(feed_, id) == Listing::listening || !home.admits(id)) continue;
       if (best == kNoMachine || cost(id) < cost(best)) best = id;
     }
     return best;
@@ -322,7 +365,7 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
     step.follow_log(progress.committed(feed));
     step.unlist(is_whole, covering(feed));
     if (plan.has_receiver(feed) && is_logging(plan.state) && !is_stopping(plan) && !is_whole) {
-      step.keep_listening();
+      step.keep_listening(StreamHome(plan, graph, feed));
     } else {
       step.close_all();
     }
@@ -331,6 +374,7 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
   if (feeds_.empty()) return;
   if (plan.options.bridge_s) plan.bridge_s = *plan.options.bridge_s;
   if (plan.bridge_s == 0 && !reports.calling_roll()) plan.bridge_s = default_bridge_s(plan, graph, reports);
+  note_backlogs(plan, graph, reports);
 }
 
 std::vector<MachineId> Listeners::covering(LogId feed) const {

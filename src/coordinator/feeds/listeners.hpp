@@ -6,8 +6,9 @@
 //   closing   -> unlisted    Its receiver has gone, and the log has all that it kept.
 //   unlisted  -> closing     It reports unlogged samples.
 //
-// A machine that is down is unlisted once the log has reached the samples of another that hears. None of this waits for
-// the feed to be open. journal/observatory/the-list-of-receivers.md has the reasons.
+// Only a machine that the packets can reach is tried (cluster/stream_home.hpp). One that is down is unlisted once the
+// log has reached the samples of another that hears. None of this waits for the feed to be open.
+// journal/observatory/the-list-of-receivers.md has the reasons.
 #pragma once
 
 #include "coordinator/facts/progress.hpp"

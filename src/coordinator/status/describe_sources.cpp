@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/stream_home.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -51,6 +53,20 @@ void describe_receivers(const Plan& plan, const Listeners& listeners, LogId feed
     if (const std::string trouble = trouble_of(report, is_heard, log.committed == 0); !trouble.empty())
       troubles.push_back(
           fmt::format("the receiver of {} on {} {}", plan.logs[feed].title(), plan.machines[id].name, trouble));
+  }
+}
+
+void describe_homeless(const Plan& plan, const Graph& graph, const RunReports& reports,
+                       std::vector<std::string>& troubles) {
+  for (const auto& [feed, source] : plan.options.sources) {
+    if (!is_logging(plan.state) || !plan.has_receiver(feed) || plan.listed.contains(feed) || !graph.is_feed(feed))
+      continue;
+    const StreamHome home(plan, graph, feed);
+    const MachineId id = home.machine();
+    if (!home.is_fixed() || (id != kNoMachine && reports.takes_work(id))) continue;
+    troubles.push_back(
+        fmt::format("{} has no receiver, since only {} gets its packets; put that in service, or name another machine",
+                    plan.logs[feed].title(), home.name()));
   }
 }
 
@@ -123,6 +139,7 @@ void describe_sources(const Plan& plan, const RunReports& reports, const RunStee
     }
     describe_receivers(plan, run.listeners(), feed, status.logs[feed], troubles);
   }
+  describe_homeless(plan, run.graph(), reports, troubles);
   status.bridge_s = plan.listed.empty() ? 0 : plan.bridge_s;
 
   constexpr std::size_t kMostNamed = 4;  // Hundreds of feeds may fail alike.

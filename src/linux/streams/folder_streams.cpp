@@ -147,14 +147,14 @@ std::vector<Bookmark> FolderStreams::bookmarks(StreamId id) {
   return found != streams_.end() ? found->second.marks.bookmarks : std::vector<Bookmark>();
 }
 
-StreamState FolderStreams::look(StreamId id) {
+StreamState FolderStreams::look_from(StreamId id, Round byte) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return {};
   Stream& stream = found->second;
   if (!stream.reader) return {.reception = Reception::absent, .trouble = trouble_};
   // Until the service has been told of a closing, it may yet start a receiver.
   const bool is_open = !stream.job.feeds.empty() || (!stream.spool && stream.save_at <= loop_.now());
-  return stream.reader->look(is_open, stream.job.opening, stream.needed);
+  return stream.reader->look(is_open, stream.job.opening, stream.needed, byte);
 }
 
 void FolderStreams::read(StreamId id, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {

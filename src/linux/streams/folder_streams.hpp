@@ -20,7 +20,7 @@ class FolderStreams final : public Streams {
   std::vector<StreamId> list() override;
   void open(const StreamJob& job, RunId run, LogId feed) override;
   void close(StreamId id, RunId run, LogId feed) override;
-  StreamState look(StreamId id) override;
+  StreamState look_from(StreamId id, Round byte) override;
   void read(StreamId id, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) override;
   void mark(StreamId id, const Bookmark& bookmark) override;
   void unmark(StreamId id, RunId run, LogId feed) override;

@@ -113,13 +113,18 @@ std::vector<SampleSpan> SampleRing::copy(const ByteSet& wanted) const {
     ByteSet held;
     for (const Stretch& stretch : all) held.add(stretch.span);
     held = held.within(wanted);
+    std::vector<std::vector<const Stretch*>> sources(held.runs().size());  // By run.
+    for (const Stretch& stretch : all) {
+      auto run = std::ranges::upper_bound(held.runs(), stretch.span.first, {}, &ByteSpan::end);
+      for (; run != held.runs().end() && run->first < stretch.span.end; ++run)
+        sources[run - held.runs().begin()].push_back(&stretch);
+    }
     std::vector<SampleSpan> spans;
     for (const ByteSpan run : held.runs()) {
       const auto fill = [&](std::span<std::byte> to) {
-        for (const Stretch& stretch : all) {
-          const ByteSpan part = stretch.span.within(run);
-          if (part.empty()) continue;
-          const std::uint64_t from = header_->shape.blocks_at + stretch.offset + (part.first - stretch.span.first);
+        for (const Stretch* stretch : sources[spans.size()]) {
+          const ByteSpan part = stretch->span.within(run);
+          const std::uint64_t from = header_->shape.blocks_at + stretch->offset + (part.first - stretch->span.first);
           // Through the mapping, each reader would fault every page of a backlog in, and be charged for it again.
           const ssize_t got = pread(file_.get(), &to[part.first - run.first], part.count(), static_cast<off_t>(from));
           if (std::cmp_not_equal(or_fail(got, "read a stream's ring"), part.count()))

@@ -24,6 +24,11 @@ bool is_piece(const std::string& name) {
   return std::ranges::count(name, '-') >= 2 && name.find_first_not_of("0123456789abcdef-") == std::string::npos;
 }
 
+bool have_any_in_common(const ByteSet& bytes, const ByteSet& piece) {
+  return bytes.overlaps(hull_of(piece)) &&
+         std::ranges::any_of(piece.runs(), [&](ByteSpan run) { return bytes.overlaps(run); });
+}
+
 std::string name_for(const ByteSet& bytes) {
   return fmt::format("{}-{}-{}", bytes.next(0), bytes.end(), bytes.count());
 }
@@ -74,9 +79,14 @@ ByteSet bytes_of(const std::vector<SampleSpan>& spans) {
   return bytes;
 }
 
-ByteSet StreamShelf::bytes() const {
+ByteSet StreamShelf::bytes(ByteSpan within) const {
   const std::lock_guard lock(mutex_);
-  return bytes_;
+  return bytes_.within(within);
+}
+
+Outline StreamShelf::outline(Round from) const {
+  const std::lock_guard lock(mutex_);
+  return outline_of(bytes_, from);
 }
 
 std::string StreamShelf::damage() const {
@@ -88,21 +98,29 @@ StreamShelf::Pieces StreamShelf::pieces_if(const std::function<bool(const ByteSe
   const std::lock_guard lock(mutex_);
   Pieces found;
   for (const auto& piece : pieces_) {
-    if (test(piece.second)) found.insert(piece);
+    if (test(*piece.second)) found.insert(piece);
   }
   return found;
 }
 
 void StreamShelf::change(const Pieces& added, const Pieces& removed) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [name, bytes] : removed) pieces_.erase(name);
+  ByteSet touched;  // Other pieces may have some of these bytes too.
+  for (const auto& [name, bytes] : removed) {
+    pieces_.erase(name);
+    touched.add(hull_of(*bytes));
+  }
   pieces_.insert(added.begin(), added.end());
   std::vector<ByteSpan> runs;
-  for (const auto& [name, bytes] : removed.empty() ? added : pieces_)
-    runs.insert(runs.end(), bytes.runs().begin(), bytes.runs().end());
+  for (const auto& [name, bytes] : touched.empty() ? added : pieces_) {
+    if (added.contains(name) || touched.overlaps(hull_of(*bytes)))
+      runs.insert(runs.end(), bytes->runs().begin(), bytes->runs().end());
+  }
   std::ranges::sort(runs, {}, &ByteSpan::first);
-  if (!removed.empty()) bytes_ = {};
-  for (const ByteSpan run : runs) bytes_.add(run);
+  ByteSet more;
+  for (const ByteSpan run : runs) more.add(run);
+  if (!touched.empty()) bytes_.remove(touched);
+  bytes_.add(more);
 }
 
 void StreamShelf::list() {
@@ -119,7 +137,7 @@ void StreamShelf::list() {
     if (!is_piece(name) || gone.erase(name) > 0) continue;
     if (!folder) folder.emplace(folder_);
     if (ByteSet bytes = index_of(*folder, name); !bytes.empty()) {
-      found[name] = std::move(bytes);
+      found[name] = std::make_shared<const ByteSet>(std::move(bytes));
     } else {
       set_aside(name);
     }
@@ -160,15 +178,16 @@ std::vector<SampleSpan> StreamShelf::read(const ByteSet& wanted) {
   const std::lock_guard lock(reading_);
   std::vector<SampleSpan> found;
   ByteSet lacking = wanted;
-  for (const auto& [name, bytes] : pieces_if([&](const ByteSet& each) { return !wanted.within(each).empty(); })) {
+  for (const auto& [name, bytes] : pieces_if([&](const ByteSet& each) { return have_any_in_common(wanted, each); })) {
     const std::vector<SampleSpan>& spans = load(name);
     for (const SampleSpan& span : spans) {
       const ByteSet parts = lacking.within({span.first, span.first + span.values.size()});
       for (const ByteSpan part : parts.runs())
         found.push_back({part.first, span.values.slice(part.first - span.first, part.count())});
-      lacking.remove(parts);
     }
-    if (bytes_of(spans) == bytes) continue;
+    const ByteSet loaded = bytes_of(spans);
+    lacking.remove(loaded);
+    if (loaded == *bytes) continue;
     change({}, {{name, bytes}});
     std::erase_if(read_pieces_, [&, &damaged = name](const auto& each) { return each.first == damaged; });
     set_aside(name);
@@ -198,11 +217,11 @@ void StreamShelf::write(const std::vector<SampleSpan>& spans, std::uint64_t leav
   if (result != DiskResult::ok)
     throw Failure(folder_.string() + (result == DiskResult::full ? " has no room to spare" : " cannot be written"));
   folder.evict(name, Buffer::total_size(parts));
-  change({{name, bytes}}, {});
+  change({{name, std::make_shared<const ByteSet>(bytes)}}, {});
 }
 
 void StreamShelf::remove_all_but(const ByteSet& needed) {
-  const Pieces spent = pieces_if([&](const ByteSet& bytes) { return needed.within(bytes).empty(); });
+  const Pieces spent = pieces_if([&](const ByteSet& bytes) { return !have_any_in_common(needed, bytes); });
   change({}, spent);
   for (const auto& [name, bytes] : spent) unlink((folder_ / name).c_str());
 }

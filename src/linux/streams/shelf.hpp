@@ -1,7 +1,7 @@
 // The samples of one stream that lie on the disk, as files that never change. Each such piece has a checksum of the
 // rest and the size of an index, both as 8 hexadecimal digits, that index of its bytes, and then the samples.
 //
-// Any thread may call these. All but bytes() and damage() block, and throw Failure.
+// Any thread may call these. All but bytes(), outline() and damage() block, and throw Failure.
 #pragma once
 
 #include <deque>
@@ -24,7 +24,8 @@ class StreamShelf {
   explicit StreamShelf(std::filesystem::path folder, std::string prefix = "")
       : folder_(std::move(folder)), prefix_(std::move(prefix)) {}
 
-  ByteSet bytes() const;
+  ByteSet bytes(ByteSpan within = {0, kForever}) const;
+  Outline outline(Round from) const;
   std::string damage() const;  // Names a piece that was set aside, for as long as that file is there.
 
   void list();  // Takes note of what other processes have written and removed.
@@ -36,7 +37,7 @@ class StreamShelf {
   void remove_all_but(const ByteSet& needed);
 
  private:
-  using Pieces = std::map<std::string, ByteSet>;
+  using Pieces = std::map<std::string, std::shared_ptr<const ByteSet>>;
 
   Pieces pieces_if(const std::function<bool(const ByteSet&)>& test) const;
   const std::vector<SampleSpan>& load(const std::string& name);

@@ -43,14 +43,16 @@ void Shelver::tick() {
   read_bookmarks();
   tidy();
   if (!ring_) return;
-  const ByteSet saved = shelf_.bytes();
+  ByteSet in_ring;
+  for (const SampleRing::Stretch& stretch : all) in_ring.add(stretch.span);
+  const ByteSet saved = shelf_.bytes(hull_of(in_ring));
   std::span stretches(all);
   release(stretches, saved, has_writer);
   ring_->set_awaits_disk(!left_early_.empty());
   const bool is_idle = !has_writer && stretches.empty();
   if (!std::exchange(has_shed_, is_idle) && is_idle) ring_->shed_memory();
 
-  const bool waits = !all.empty() && does_a_feed_wait(saved, all.back().span.end);
+  const bool waits = !all.empty() && does_a_feed_wait(all.back().span.end);
   ByteSet unsaved;
   ByteSet old;
   for (const SampleRing::Stretch& stretch : stretches) {
@@ -79,12 +81,13 @@ void Shelver::read_bookmarks() {
 }
 
 // It still lacks samples that are older than the patience, and wants the next ones too.
-bool Shelver::does_a_feed_wait(const ByteSet& saved, Round end) {
+bool Shelver::does_a_feed_wait(Round end) {
   const Time long_ago = loop_.now() - patience_;
   ends_.emplace_back(loop_.now(), end);
   while (ends_.size() > 1 && ends_[1].first < long_ago) ends_.pop_front();
   return ends_.front().first < long_ago && std::ranges::any_of(bookmarks_, [&](const Bookmark& mark) {
-           return mark.wanted.end > end && saved.overlaps(mark.wanted.within({0, ends_.front().second}));
+           return mark.wanted.end > end &&
+                  shelf_.outline(mark.wanted.first).bytes.overlaps(mark.wanted.within({0, ends_.front().second}));
          });
 }
 
@@ -122,7 +125,8 @@ void Shelver::write(const ByteSet& bytes) {
 }
 
 void Shelver::tidy() {
-  if (is_tidying_ || loop_.now() - tidied_at_ < kDiskPeriod || (is_listed_ && needed_.covers(shelf_.bytes()))) return;
+  if (is_tidying_ || loop_.now() - tidied_at_ < kDiskPeriod || (is_listed_ && needed_.covers(shelf_.outline(0).bytes)))
+    return;
   is_tidying_ = true;
   const auto work = [this, needed = needed_, is_listed = is_listed_] {
     return attempt([&] { is_listed ? shelf_.remove_all_but(needed) : shelf_.list(); });

@@ -29,7 +29,7 @@ class Shelver {
 
  private:
   void read_bookmarks();
-  bool does_a_feed_wait(const ByteSet& saved, Round end);
+  bool does_a_feed_wait(Round end);
   void release(std::span<const SampleRing::Stretch>& stretches, const ByteSet& saved, bool has_writer);
   void write(const ByteSet& bytes);
   void tidy();

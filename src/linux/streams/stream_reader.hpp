@@ -17,7 +17,7 @@ class StreamReader {
   StreamReader(Loop& loop, WorkerPool& workers, std::filesystem::path memory, std::shared_ptr<StreamShelf> shelf);
 
   // A receiver that was started for another opening is about to be ended, and so its pid is not given.
-  StreamState look(bool is_open, std::uint64_t opening, const ByteSet& needed);
+  StreamState look(bool is_open, std::uint64_t opening, const ByteSet& needed, Round from = 0);
   void read(ByteSpan span, std::function<void(std::vector<SampleSpan>)> done);
   void tick();
   bool is_reading() const { return readings_ > 0; }  // From the shelf.

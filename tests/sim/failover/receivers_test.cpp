@@ -15,6 +15,7 @@ struct Receiving : SmallRun {
   static constexpr Round kRate = 200;
   static constexpr Round kBytesPerS = kRate * kFrameBytes;
   static constexpr std::size_t kPacketBytes = 24;
+  static constexpr const char* kToAGroup = "listen --listen 239.0.0.1:7148 {node}";  // Any machine may be tried.
 
   std::size_t frame_bytes = kFrameBytes;  // With any other, the log cannot be judged.
   std::optional<Sky> sky;
@@ -398,7 +399,7 @@ TEST_F(Receiving, AMachineThatIsDownIsAwaitedWhileItsSuccessorsHoldAllTheirSampl
 // Bug: 2981
 TEST_F(Receiving, AReceiverThatIsListedAgainWhileItEndsRelievesNoOther) {
   prepare("abcd");
-  options.sources[kFeed].standby = false;
+  options.sources[kFeed] = {kToAGroup, false, SourceKind::receiver};
   observe();
   SimMachine& home = head();
   const std::vector<MachineId> at_home = listeners();
@@ -416,6 +417,175 @@ TEST_F(Receiving, AReceiverThatIsListedAgainWhileItEndsRelievesNoOther) {
   ASSERT_TRUE(world.run_until(listens_at_home, world.now() + 1500ms));
   world.run_for(15s);
   expect_whole();
+}
+
+// Its parameter says whether the samples that wait are on the head's own machine.
+struct SlowDisk : Receiving, testing::WithParamInterface<bool> {
+  SimMachine& let_samples_wait(Duration time) {
+    begin("abcde");
+    SimMachine& holder = GetParam() ? head() : twin();
+    for (SimMachine& each : cluster.machines()) {
+      if (&each != &holder) lose(each, soon(100ms, time));
+    }
+    holder.streams().read_time = time;
+    return holder;
+  }
+};
+
+// Bugs: 4400, 4406, 4408
+TEST_P(SlowDisk, HasNothingFlaggedAndReadsNothingTwice) {
+  SimStreams& streams = let_samples_wait(25s).streams();
+  const std::uint64_t read_before = streams.bytes_read();
+  world.run_for(24s);
+  streams.read_time = 0s;
+  world.run_for(6s);
+  expect_whole();
+  EXPECT_LT(streams.bytes_read() - read_before, 31 * kBytesPerS);
+}
+
+// Bug: 4702
+TEST_P(SlowDisk, IsAwaitedForAsLongAsItsBacklogThoughTheCoordinatorGoesToo) {
+  SimMachine& holder = let_samples_wait(40s);
+  world.run_for(39s);
+  for (SimMachine& each : cluster.machines()) each.computer().kill_all();
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &holder) each.start();
+  }
+  world.run_for(25s);
+  holder.streams().read_time = 0s;
+  holder.start();
+  world.run_for(10s);
+  expect_whole();
+  EXPECT_THAT(cluster.plan().backlog_s, IsEmpty());
+}
+
+TEST_P(SlowDisk, IsNotAwaitedForEverOnceItIsDown) {
+  SimMachine& holder = let_samples_wait(40s);
+  world.run_for(39s);
+  holder.computer().kill_all();
+  world.run_for(65s);
+  EXPECT_LT(lag(), 300ms);
+  EXPECT_GT(flagged().count(), 35 * kBytesPerS);
+}
+INSTANTIATE_TEST_SUITE_P(OfTheHead, SlowDisk, testing::Bool());
+
+// Bug: 4407
+TEST_F(Receiving, AStandbyIsNotAskedForWhatTheHeadIsStillReading) {
+  begin("abcd");
+  const std::uint64_t read_before = twin().streams().bytes_read();
+  head().streams().read_time = 3s;
+  world.run_for(12s);
+  EXPECT_EQ(twin().streams().bytes_read(), read_before);
+  head().streams().read_time = 1h;
+  world.run_for(15s);
+  expect_whole();
+}
+
+// Bugs: 4107, 4402
+TEST_F(Receiving, ABacklogWithAGapInEveryBlockIsLoggedAndDeletedAtOnce) {
+  begin("abcd");
+  for (SimMachine& each : cluster.machines()) each.computer().kill_all();
+  sky->antenna("in0").reaches = [](const SimMachine&, ByteSpan packet) { return packet.first / kPacketBytes % 2 == 0; };
+  world.run_for(100s);
+  start_all();
+  world.run_for(15s);
+  EXPECT_LT(lag(), 300ms);
+  EXPECT_THAT(flagged().within(sky->heard("in0")).runs(), IsEmpty());
+  for (SimMachine& each : cluster.machines()) EXPECT_LT(held_on(each).count(), kBytesPerS);
+}
+
+// Bug: 4113
+TEST_F(Receiving, AGapThatSplitsAPairHasAllOfItFlagged) {
+  constexpr Round kOddBytes = 25;
+  prepare("abcd");
+  observe([&] {
+    sky->antenna("in0").packet_bytes = kOddBytes;
+    for (SimMachine& each : cluster.machines()) lose(each, {101 * kOddBytes, 103 * kOddBytes});
+  });
+  EXPECT_EQ(flagged().runs(), (std::vector<ByteSpan>{{101 * kOddBytes - 1, 103 * kOddBytes + 1}}));
+  for (const ReceiverStatus& each : status().logs[kFeed].receivers) EXPECT_EQ(each.report.kept_bytes, 0);
+}
+
+// Bugs: 4105, 4108
+TEST_F(Receiving, StandbysThatCannotStartAreNotAwaitedAtAGap) {
+  prepare("abcdef");
+  for (SimMachine& each : cluster.machines()) each.streams().can_listen = each.computer().name() == "m5";
+  observe();
+  for (int gap = 0; gap < 10; ++gap) {
+    lose(cluster.machine("m5"), soon(100ms, 200ms));
+    EXPECT_LT(worst_lag(5s), 1s);
+  }
+}
+
+// Each antenna sends to the one machine that its node names.
+struct Unicast : Receiving {
+  void SetUp() override {
+    prepare("abcde", 3, 1);
+    for (auto& [feed, source] : options.sources) source.standby = false;
+  }
+  std::vector<std::string> listed(LogId feed) const {
+    std::vector<std::string> names;
+    if (!cluster.plan().listed.contains(feed)) return names;
+    for (const auto& [id, listing] : cluster.plan().listed.at(feed)) names.push_back(cluster.plan().machines[id].name);
+    return names;
+  }
+  void expect_only_m4_to_be_listed(Duration time) {
+    for (const Time end = world.now() + time; world.now() < end; world.run_for(50ms))
+      ASSERT_THAT(listed(0), Each("m4"));
+  }
+  void expect_it_to_be_flagged_until_m4_returns() {
+    expect_only_m4_to_be_listed(14s);
+    EXPECT_LT(lag(), 1s);
+    cluster.machine("m4").start();
+    world.run_for(5s);
+    const Round returned = sky->sent("in0");
+    world.run_for(5s);
+    EXPECT_LT(lag(), 300ms);
+    EXPECT_LT(flagged().end(), returned);
+  }
+};
+
+// Bugs: 4105, 4106
+TEST_F(Unicast, AnAntennaWhoseMachineIsLostIsFlaggedAndTriedNowhereElse) {
+  observe();
+  cut_power({"m4"});
+  expect_it_to_be_flagged_until_m4_returns();
+}
+
+// Bug: 4110
+TEST_F(Unicast, SoIsOneWhoseMachineIsOffAtTheStart) {
+  world.run_for(2s);
+  cut_power({"m4"});
+  world.run_for(5s);
+  options.machines = 4;
+  observe();
+  EXPECT_THAT(status().problems, Contains(testing::HasSubstr("only m4 gets its packets")));
+  expect_it_to_be_flagged_until_m4_returns();
+}
+
+// Bug: 4106
+TEST_F(Unicast, AnAgentThatRestartsOffersAFeedNoOtherFeedsStreamThoughTheirCommandsAreEqual) {
+  options.sources[1].command = "listen in0";
+  observe();
+  cluster.machine("m3").computer().kill_all();
+  world.run_for(3s);
+  cluster.machine("m3").start();
+  for (const Time end = world.now() + 5s; world.now() < end; world.run_for(10ms)) {
+    for (const StreamId stream : cluster.machine("m3").streams().list()) {
+      for (const Bookmark& mark : cluster.machine("m3").streams().bookmarks(stream)) ASSERT_EQ(mark.feed, 1);
+    }
+  }
+}
+
+TEST_F(Unicast, ADrainWaitsUntilTheAntennaIsSilent) {
+  observe();
+  ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = "m4", .standing = Standing::drained}, 10s));
+  expect_only_m4_to_be_listed(20s);
+  expect_whole();
+  sky->antenna("in0").is_dead = true;
+  world.run_for(20s);
+  EXPECT_EQ(status().machines[cluster.map().find_machine("m4")].needed_for, "");
+  EXPECT_LT(lag(), 1s);
 }
 
 TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {
@@ -440,7 +610,9 @@ TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {
 }
 
 TEST_F(Receiving, WhatAStoppedRunKeptIsLoggedToANewOne) {
-  begin("abcde");
+  prepare("abcde");
+  options.sources[kFeed].command = kToAGroup;
+  observe();
   SimMachine& holder = twin();
   const ByteSpan backlog = soon(100ms, 5s);
   holder.computer().kill_all();
@@ -494,9 +666,11 @@ struct GivingUp : Receiving {
     prepare("abcde");
     const std::string text = fmt::format(
         "name = 'sky'\nrate = {}\ndefaults = {{ frame = {}, params.start = {} }}\n"
-        "[[node]]\nname = 'in0'\nstage = 'input'\nreceiver = 'listen {{node}}'\n",
+        "[[node]]\nname = 'in0'\nstage = 'input'\nreceiver = 'listen --listen 239.0.0.1:7148 {{node}}'\nstandby = "
+        "false\n",
         kRate, kFrameBytes, cluster.machine("m0").computer().unix_time() / 1s + 2);
     graph = command.graphs["sky"] = parse_graph(text, "sky.toml", cluster.workload().catalog);
+    options.sources[kFeed].command = kToAGroup;
     observe();
     holder = &twin();
     const std::array off{&head(), &member(kFeed, &member(kFeed, 1) == holder ? 2 : 1)};
@@ -534,6 +708,14 @@ struct GivingUp : Receiving {
 TEST_F(GivingUp, TheOldReceiversSupplyWhatComesWhileTheNewOnesStart) {
   command.before_order = [this, orders = 0]() mutable {
     if (orders++ == 0) lose(cluster.machine(graph.nodes[0].machine), soon(0s, 1s));
+  };
+  expect_a_switch_to_log_all_that_waited();
+}
+
+// Bug: 4308
+TEST_F(GivingUp, TheOldReceiversSupplyItHoweverLongTheNewOnesTake) {
+  command.before_order = [this, orders = 0]() mutable {
+    if (orders++ == 0) lose(cluster.machine(graph.nodes[0].machine), soon(0s, 7s));
   };
   expect_a_switch_to_log_all_that_waited();
 }

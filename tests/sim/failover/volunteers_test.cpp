@@ -120,6 +120,25 @@ TEST_F(Volunteers, OneThatHasTakenLeaveIsNotAwaited) {
   EXPECT_EQ(flagged(), std::vector{gap});
 }
 
+// Bug: 4109
+TEST_F(Volunteers, WhatACaptureHadOfferedWhenItStoodStillIsNotFlagged) {
+  begin(1);  // A receiver that hears nothing more keeps the collector at work.
+  is_sending = false;
+  world.run_for(1s);
+  Process& process = world.add_computer("capture").spawn("receive");
+  auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
+  ASSERT_TRUE(world.run_until([&] { return !view.plan().logs.empty(); }, world.now() + 1s));
+  bool was_asked = false;
+  process.emplace<Volunteer>(view, kFeed, 3, false, [&](const Pull& pull, const AnswerPull& done) {
+    was_asked |= !pull.wanted.empty();
+    const ByteSpan offer = packets(0, 100);
+    if (!was_asked) done({.streams = {{0, Reception::hearing, ByteSet().missing(offer), offer.end}}}, {});
+  });
+  world.run_for(15s);
+  ASSERT_TRUE(was_asked);
+  EXPECT_THAT(flagged(), testing::IsEmpty());
+}
+
 TEST_F(Volunteers, StatusShowsWhetherTheHeadHasAny) {
   begin(1);
   ASSERT_EQ(status().logs[kFeed].receivers.size(), 1);

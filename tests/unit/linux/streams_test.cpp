@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -263,13 +264,40 @@ TEST_F(Stream, AShelfThatCannotBeReadIsNamedAndHoldsUpNoSampleInMemory) {
   hear({5000, 6000});
   const fs::path disk = agent->places().disk(id);
   ASSERT_TRUE(run_until(loop, [&] { return fs::exists(disk / JobFile::kName); }));
-  fs::rename(disk, folder.path / "away");
-  fs::create_directory_symlink(disk, disk);
+  // In one step, or the agent could find the folder gone, or make a new one.
+  const fs::path away = folder.path / "away";
+  const auto swap = [&] { return renameat2(AT_FDCWD, disk.c_str(), AT_FDCWD, away.c_str(), RENAME_EXCHANGE); };
+  fs::create_directory_symlink(disk, away);
+  ASSERT_EQ(swap(), 0);
   EXPECT_EQ(read(), set_of({{5000, 6000}}));
   EXPECT_THAT(agent->look(id).trouble, HasSubstr("cannot list"));
-  fs::remove(disk);
-  fs::rename(folder.path / "away", disk);
+  ASSERT_EQ(swap(), 0);
   EXPECT_EQ(read(), set_of({{0, 6000}}));
+}
+
+// Bugs: 4107, 4400, 4401
+TEST_F(Stream, TheGapsOfADeadInputMakeNoQuadraticWork) {
+  constexpr Round kBlocks = 100'000;
+  std::vector<SampleSpan> blocks;
+  for (Round first = 0; first < 16 * kBlocks; first += 16) blocks.push_back({first, samples_of({first, first + 8})});
+  const ByteSet bytes = bytes_of(blocks);
+  open();
+  fs::create_directories(agent->places().disk());
+  StreamShelf(agent->places().disk(id)).write(blocks, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return agent->look(id).held.end() == bytes.end(); }));
+
+  const StreamState state = agent->look_from(id, 8 * kBlocks);
+  const ByteSpan exact{8 * kBlocks, state.exact_end};
+  EXPECT_LE(state.held.runs().size(), 2 * kMostExactRuns + 2);
+  EXPECT_TRUE(state.held.covers(bytes));
+  EXPECT_EQ(exact.count(), 16 * kMostExactRuns);
+  EXPECT_TRUE(state.held.within(exact) == bytes.within(exact));
+
+  StreamShelf shelf(agent->places().disk(id));
+  shelf.list();
+  const std::clock_t began = std::clock();
+  EXPECT_TRUE(bytes_of(shelf.read(set_of({hull_of(bytes)}))) == bytes);
+  EXPECT_LT(std::clock() - began, 10 * CLOCKS_PER_SEC);
 }
 
 // The service is played by hand: it has let the ring go on, and its write has yet to end.
