@@ -10,8 +10,13 @@ import time
 from support.lab import RECEIVE, Digitiser, Lab, cluster_with_ports, dish, flagged_rounds, need, ok, until, write_graph
 
 with Lab() as c:
-    def successor(*known):
-        found = until(lambda: (now := dish(c)).get("source_pid") not in (None, 0, *known) and now)
+    def successor(*paused):
+        """The receiver need not be on the head's machine, since they share a host."""
+        def has_moved(feed):
+            hears = any(each["state"] == "hearing" and each["machine"] not in paused for each in feed["receivers"])
+            return hears and feed["machines"][0] not in paused
+
+        found = until(lambda: (now := dish(c)) and has_moved(now) and now)
         need(found, "no other receiver was started")
         return found
 
@@ -23,12 +28,12 @@ with Lab() as c:
     first = until(lambda: dish(c))
     agents = [c.procs[first["machines"][0]].pid]
     os.kill(agents[0], signal.SIGSTOP)
-    second = successor(first["source_pid"])
+    second = successor(first["machines"][0])
     time.sleep(2)
     if "--control" not in sys.argv:
         agents.append(c.procs[second["machines"][0]].pid)
         os.kill(agents[1], signal.SIGSTOP)
-        successor(first["source_pid"], second["source_pid"])
+        successor(first["machines"][0], second["machines"][0])
     time.sleep(1)
     for agent in agents:
         os.kill(agent, signal.SIGCONT)
