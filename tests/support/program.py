@@ -9,6 +9,8 @@ import subprocess
 import time
 from pathlib import Path
 
+from .evidence import note, note_logs, note_wait
+
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 PROGRAM = BUILD / "tidelock"
@@ -40,6 +42,7 @@ def eventually(probe, patience_s=PATIENCE_S, ignoring=()):
     while True:
         try:
             if answer := probe():
+                note_wait(time.monotonic() - deadline + patience_s, patience_s, True)
                 return answer
         except ignoring as error:
             answer = error
@@ -119,4 +122,5 @@ class Run:
 
     def close(self):
         self.process.kill()
-        self.process.communicate()
+        note(f"--- `run` said: {(self.process.communicate()[1] or '')[-3000:]}")
+        note_logs(self.dir)

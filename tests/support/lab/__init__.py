@@ -23,7 +23,7 @@ from .digitiser import (Digitiser, FLAGGED, FRAME, PER_SECOND, RECEIVE, alive, c
                         frame, steady, write_graph)
 from .etcd import ctl, empty_etcd, etcdctl, try_ctl
 from .island import HERE, THERE, agent_at, island, sh
-from .processes import F, GRAPH, Lab, T, bytes_in, need, port, tl, until
+from .processes import F, GRAPH, Lab, T, by_progress, bytes_in, need, port, tl, until
 from .steps import (copy, decay, feed, flip, log_files, need_undisturbed, power_off, preload, run_names, runs, said,
                     status)
 from .wire import CONTROL, LOG, Middle, PLUGIN_GRAPH, crc, exactly, framed, pack, plugin, split, unpack
@@ -35,4 +35,4 @@ __all__ = ["atexit", "contextlib", "json", "os", "random", "re", "shutil", "sign
            "etcdctl", "try_ctl", "HERE", "THERE", "agent_at", "island", "sh", "F", "GRAPH", "Lab", "T", "bytes_in",
            "need", "port", "tl", "until", "copy", "feed", "flip", "log_files", "need_undisturbed", "power_off",
            "preload", "run_names", "runs", "said", "status", "CONTROL", "LOG", "Middle", "PLUGIN_GRAPH", "crc",
-           "exactly", "framed", "pack", "plugin", "split", "unpack", "log_capture", "decay"]
+           "exactly", "framed", "pack", "plugin", "split", "unpack", "log_capture", "decay", "by_progress"]
