@@ -18,6 +18,7 @@ has_anything_beyond (cluster/versions.cpp) compares a tombstone's ends only with
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
+from support.lab.second_history import keep_short_of
 
 N = 3000; data = os.urandom(2 * N * F); case = "".join(sys.argv[1:]); fed = case != "no-feed"
 what = ["--feed", "dish"] if fed else ["out"]
@@ -37,9 +38,10 @@ with Lab() as c:
     for name in ["etcd", *c.machines]:
         (c.root / name).rename(c.root / f"{name}.original"); copy(c.root / f"{name}.backup", c.root / name)
         if (case, name) != ("absent", "m2"): c.start(name)
+    let_go = (lambda: None) if fed else keep_short_of(c, len(original) // 4)
     need(until(c.status), "the backup does not start")
     time.sleep(3) if case == "absent" else need(until(c.healthy, 60), "not healthy")
-    need(c("stop").returncode == 0, "stop"); time.sleep(2)
+    need(c("stop").returncode == 0, "stop"); let_go(); time.sleep(2)
     need(fed or c.saved() < len(original) // 4, "the backup has caught up")
     need(until(lambda: c("delete", "--run", "g").returncode == 0), "delete"); time.sleep(1)
     power_off(c, c.machines)

@@ -18,6 +18,7 @@ makes no note at all for a tail that was recovered."""
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
+from support.lab.second_history import keep_short_of
 
 case = sys.argv[1:]; M = 3 if "survivor" in case or "no-etcd" in case else 5
 with Lab() as c:
@@ -33,10 +34,11 @@ with Lab() as c:
         (c.root / name).rename(c.root / f"{name}.original")
         if name != "etcd" or "no-etcd" not in case: copy(c.root / f"{name}.backup", c.root / name)
     for name in ["etcd", *c.machines]: name in late or c.start(name)
+    let_go = keep_short_of(c, len(saved) // 4)
     if "no-etcd" in case: need(c("recover", "--machines", M - len(late)).returncode == 0, "recover")
     need(until(c.status), "the backup does not start")
     for m in late: time.sleep(3); c.start(m)
-    need(until(c.healthy, 60), "not healthy"); need(c("stop").returncode == 0, "stop"); time.sleep(2)
+    need(until(c.healthy, 60), "not healthy"); need(c("stop").returncode == 0, "stop"); let_go(); time.sleep(2)
     need(c.saved() < len(saved) // 4, "the backup has caught up")
     for group in [members[:1]] if "survivor" in case else [c.machines] if "no-etcd" in case else [[m] for m in members]:
         power_off(c, group)

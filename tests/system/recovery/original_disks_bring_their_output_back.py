@@ -12,6 +12,7 @@ Only a feed's seal notes whose disks it heard (EpochEnd::heard), and only feeds 
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
+from support.lab.second_history import keep_short_of
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 7 }') + "frame = 4\n")
@@ -23,8 +24,9 @@ with Lab() as c:
     time.sleep(15); r = c("read", "out"); need(r.returncode == 0, r.stderr); saved = r.stdout
     power_off(c); first = "original" if sys.argv[1:] == ["no-backup"] else "backup"
     for name in ["etcd", *c.machines]: (c.root / name).rename(c.root / f"{name}.original"); copy(c.root / f"{name}.{first}", c.root / name); c.start(name)
+    let_go = keep_short_of(c, len(saved) // 4) if first == "backup" else lambda: None
     need(until(c.status), "the backup does not start")
-    need(until(c.healthy, 60), "not healthy"); need(c("stop").returncode == 0, "stop"); time.sleep(2)
+    need(until(c.healthy, 60), "not healthy"); need(c("stop").returncode == 0, "stop"); let_go(); time.sleep(2)
     need(first == "original" or c.saved() < len(saved) // 4, "the backup has caught up")
     power_off(c, c.machines)
     for m in c.machines: first == "backup" and copy(c.root / f"{m}.original", c.root / m); c.start(m)

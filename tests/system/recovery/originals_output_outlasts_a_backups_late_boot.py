@@ -14,6 +14,7 @@ then gives its ceiling (ceiling_from_members, coordinator/logs/catch_up.cpp), an
 import sys
 sys.dont_write_bytecode = True
 from support.lab import *
+from support.lab.second_history import keep_short_of
 
 with Lab() as c:
     c.graph.write_text(GRAPH.replace('stage = "input"', 'stage = "noise"\nparams = { seed = 7 }') + "frame = 4\n")
@@ -27,8 +28,9 @@ with Lab() as c:
     for name in ["etcd", *c.machines]: (c.root / name).rename(c.root / f"{name}.original"); copy(c.root / f"{name}.backup", c.root / name)
     if "blank" in sys.argv: shutil.rmtree(c.root / "m2")
     for name in ["etcd", "m0", "m1"]: c.start(name)
+    let_go = keep_short_of(c, len(saved) // 4)
     if not sys.argv[1:]: need(until(c.status), "the backup does not start"); time.sleep(3)
-    c.start("m2"); need(until(c.healthy, 60), "not healthy"); need(c("stop").returncode == 0, "stop"); time.sleep(2)
+    c.start("m2"); need(until(c.healthy, 60), "not healthy"); need(c("stop").returncode == 0, "stop"); let_go(); time.sleep(2)
     need(c.saved() < len(saved) // 4, "the backup has caught up")
     power_off(c, c.machines)
     for m in c.machines: copy(c.root / f"{m}.original", c.root / m); c.start(m)
