@@ -10,7 +10,7 @@ constexpr const char* kPlainVariable = "TIDELOCK_NO_ENCRYPT";
 
 bool is_plain_agent = false;
 
-constexpr std::uint8_t kWireVersion = 14;
+constexpr std::uint8_t kWireVersion = 15;
 
 // The number stands once in the program's file, behind a label. So a test can make a release of another wire from it.
 struct WireMark {
