@@ -79,7 +79,9 @@ build-fuzz: build-fuzz/build.ninja
 	$(NINJA) -C $@ fuzzers
 
 run-scripts:
-	$(STAGE_CTEST) --test-dir build --label-exclude unit --exclude-regex '^tidelock_tests_NOT_BUILT'
+	$(STAGE_CTEST) --test-dir build --label-exclude 'unit|seeds|model' --exclude-regex '^tidelock_tests_NOT_BUILT'
+run-seeds:
+	$(STAGE_CTEST) --test-dir build --label-regex 'seeds|model'
 run-unit:
 	$(STAGE_CTEST) --test-dir build/tests --label-regex unit
 # A simulated cluster has its own clock, so the timeout only ends a hang. Sanitizers make the longest nine times as slow.
@@ -99,6 +101,7 @@ run-live:
 lint-text:
 	@clang-format --dry-run --Werror $(SOURCES)
 	tools/check_layers.py
+	tools/check_waits.py
 	tools/lint python
 lint-c++:
 	tools/lint c++ $(JOBS)
@@ -126,4 +129,4 @@ test-packages lint-packages deb-packages python-packages: %-packages:
 .NOTPARALLEL:
 .PHONY: all python python-packages demo test-programs quick test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages
 .PHONY: check build-program build-unit build-asan build-live build-tsan build-fuzz lint-text lint-c++
-.PHONY: run-scripts run-unit run-asan run-tsan run-fuzz run-live
+.PHONY: run-scripts run-seeds run-unit run-asan run-tsan run-fuzz run-live

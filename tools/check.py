@@ -28,28 +28,30 @@ class Stage:
     priority: tuple[str, ...]
     share_of_jobs: float
     needs: str = ""  # The stage that builds its programs.
-    after: str = ""  # A stage that it merely waits for, so that they do not crowd the memory or the cores.
+    after: tuple[str, ...] = ()  # Stages that it merely waits for, so that they do not crowd the memory or the cores.
 
 
-# A stage names only stages above it. The scripts have the host to themselves, since even a compiler of idle priority
-# shares their disk and their physical cores. Two queues of compilers follow. clang-tidy holds nothing up, so it comes
-# last and fills the gaps. See journal/testing/a-shorter-ci.md.
-SCRIPTS = "run-scripts"
+# A stage names only stages above it. What runs against the clock has the host to itself, since even a compiler of idle
+# priority shares its disk and its physical cores. In between come two queues of compilers, and the simulated tests.
+# See journal/testing/a-shorter-ci.md.
+SCRIPTS = ("run-scripts",)
+HEAVY = ("run-seeds", "run-asan", "run-unit", "build-fuzz", "lint-c++")
 STAGES = [
     Stage("build-program", TIMED, 1),
-    Stage(SCRIPTS, TIMED, 1, needs="build-program"),
+    Stage("run-scripts", TIMED, 1, needs="build-program"),
     Stage("lint-text", LOW, 0),
-    Stage("build-asan", IDLE, 3 / 4, after=SCRIPTS),
-    Stage("build-live", IDLE, 1 / 2, needs="build-asan"),
-    Stage("run-live", TIMED, 1 / 8, needs="build-live"),
-    Stage("build-tsan", IDLE, 1 / 2, after="build-live"),
-    Stage("lint-c++", IDLE, 3 / 4, after="build-tsan"),
-    Stage("build-unit", IDLE, 1 / 2, needs="build-program", after=SCRIPTS),
-    Stage("build-fuzz", IDLE, 1 / 2, after="build-unit"),
+    Stage("run-seeds", LOW, 1 / 2, needs="build-program", after=SCRIPTS),
+    Stage("build-asan", LOW, 3 / 4, after=SCRIPTS),
+    Stage("build-unit", IDLE, 3 / 4, needs="build-program", after=SCRIPTS),
+    Stage("build-live", IDLE, 3 / 4, needs="build-asan"),
+    Stage("build-tsan", IDLE, 3 / 4, after=("build-unit",)),
+    Stage("build-fuzz", IDLE, 3 / 4, after=("build-tsan",)),
+    Stage("lint-c++", IDLE, 3 / 4, after=("build-live", *SCRIPTS)),
     Stage("run-asan", LOW, 3 / 4, needs="build-asan"),
-    Stage("run-unit", LOW, 1 / 8, needs="build-unit"),
-    Stage("run-tsan", TIMED, 1 / 8, needs="build-tsan", after="lint-c++"),  # Its crowds pin their threads.
-    Stage("run-fuzz", TIMED, 1 / 8, needs="build-fuzz", after="run-tsan"),
+    Stage("run-unit", LOW, 1 / 4, needs="build-unit"),
+    Stage("run-live", TIMED, 1 / 8, needs="build-live", after=HEAVY),
+    Stage("run-tsan", TIMED, 1 / 8, needs="build-tsan", after=HEAVY),  # Its crowds pin their threads.
+    Stage("run-fuzz", TIMED, 1 / 4, needs="build-fuzz", after=("run-tsan", *HEAVY)),
 ]
 
 
@@ -97,7 +99,7 @@ class Check:
         return all(each.result().verdict == "passed" for each in self.results.values())
 
     def run(self, stage: Stage) -> Result:
-        wait([self.results[name] for name in (stage.needs, stage.after) if name in self.results])
+        wait([self.results[name] for name in (stage.needs, *stage.after) if name in self.results])
         if stage.needs and self.results[stage.needs].result().verdict != "passed":
             return Result("NOT RUN")
         command = [*stage.priority, "make", "-s", stage.name, f"JOBS={max(1, int(self.jobs * stage.share_of_jobs))}"]

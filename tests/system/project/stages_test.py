@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parents[3]
 STAND_INS = """
 include real.mk
 BUILDS = build-program build-unit build-asan build-live build-tsan build-fuzz
-$(BUILDS) lint-text lint-c++ run-unit run-asan run-tsan run-fuzz run-live:
+$(BUILDS) lint-text lint-c++ run-seeds run-unit run-asan run-tsan run-fuzz run-live:
 \techo $@ >> ran && test ! -e break-$@
 """
 TESTS = """
