@@ -167,20 +167,25 @@ Rounds stretch_for(const radio::Burst& burst, const RoundSet& kept, const Watche
   return found;
 }
 
-// It holds the events' own rounds too, for a successor and for audits. The coordinator takes only what every log has,
-// and trimming may overtake the request. Without a pin the voltages may still be read in time.
-bool pin(const char* kind, const radio::Burst& burst, const Watched& watched, Statuses& runs) {
+// With the events' own rounds too, for a successor and for audits.
+Rounds span_to_pin(const radio::Burst& burst) {
+  return {burst.span.first, std::max(burst.span.end, burst.events.back().first + 1)};
+}
+
+// The coordinator takes only what every log has, and trimming may overtake the request. Gives what is pinned. Without a
+// pin the voltages may still be read in time.
+Rounds pin_in(RunId pinned, const char* kind, const radio::Burst& burst, const Watched& watched, Statuses& runs) {
   const std::string name = watched.pin_name(kind, burst.events[0].first);
-  const Rounds wanted{burst.span.first, std::max(burst.span.end, burst.events.back().first + 1)};
+  const Rounds wanted = span_to_pin(burst);
   constexpr int kMostRepeats = 100;
   std::string refusal = "it has been trimmed";
   Rounds tried;
   for (int repeats = 0; repeats < kMostRepeats; runs.known.clear()) {
-    if (runs.of(watched.plan.run).pins.contains(name)) return true;
+    if (runs.of(pinned).pins.contains(name)) return runs.of(pinned).pins.at(name).span;
     RoundSet kept = voltages_of(wanted, watched, runs).kept;
     for (const auto& [id, run] : runs.known) {
       for (const LogStatus& log : run.logs) {
-        if (id == watched.plan.run || (log.is_feed && watched.plan.options.guest->follows(log.name)))
+        if (id == pinned || (id != watched.plan.run && log.is_feed && watched.plan.options.guest->follows(log.name)))
           kept = kept.within(kept_of(log, wanted));
       }
     }
@@ -192,24 +197,57 @@ bool pin(const char* kind, const radio::Burst& burst, const Watched& watched, St
       runs.session.run_for(100ms);
     }
     try {
-      runs.session.ask({.verb = Verb::pin, .run = watched.plan.run, .name = name, .span = span}, kNever);
-      return true;
+      runs.session.ask({.verb = Verb::pin, .run = pinned, .name = name, .span = span}, kNever);
+      return span;
     } catch (const BadInput& error) {
       refusal = error.what();
     }
   }
   fmt::print(stderr, "{} is not pinned: {}\n", watched.name_of(burst), refusal);
-  return false;
+  return {};
+}
+
+// A guest's pin reaches only as far back as its own outputs. Its host may have earlier voltages.
+bool pin(const char* kind, const radio::Burst& burst, const Watched& watched, Statuses& runs) {
+  const Rounds own = pin_in(watched.plan.run, kind, burst, watched, runs);
+  if (!watched.plan.options.guest || (!own.empty() && own.first <= burst.span.first)) return !own.empty();
+  return !pin_in(watched.plan.options.guest->host, kind, burst, watched, runs).empty() && !own.empty();
+}
+
+struct OwnPin {
+  RunId run = 0;
+  std::string name;
+  Rounds span;
+};
+
+std::vector<OwnPin> pins_of(std::initializer_list<const char*> kinds, const radio::Burst& burst, const Watched& watched,
+                            Statuses& runs) {
+  std::vector<OwnPin> found;
+  std::vector<RunId> pinned = {watched.plan.run};  // Its pin is the bookmark, so it goes last.
+  if (watched.plan.options.guest) pinned.insert(pinned.begin(), watched.plan.options.guest->host);
+  for (const RunId run : pinned) {
+    for (const auto& [name, pin] : runs.of(run).pins) {
+      const std::optional<Round> event = watched.event_of(name, kinds);
+      if (event >= burst.events.front().first && event <= burst.events.back().first)
+        found.push_back({run, name, pin.span});
+    }
+  }
+  return found;
+}
+
+// A forerunner may have had another --longest. What it has pinned is written before the pin goes.
+void widen_to_its_pins(radio::Burst& burst, const Watched& watched, Statuses& runs) {
+  for (const OwnPin& pin : pins_of({kOpen, kUnwritten}, burst, watched, runs)) {
+    if (pin.span.within(span_to_pin(burst)) == pin.span) continue;
+    burst.span = {std::min(burst.span.first, pin.span.first), std::max(burst.span.end, pin.span.end)};
+  }
 }
 
 void unpin(std::initializer_list<const char*> kinds, const radio::Burst& burst, const Watched& watched,
            Statuses& runs) {
   if (!watched.may_unpin) return;
-  for (const auto& [name, pin] : runs.of(watched.plan.run).pins) {
-    const std::optional<Round> event = watched.event_of(name, kinds);
-    if (event >= burst.events.front().first && event <= burst.events.back().first)
-      runs.session.ask({.verb = Verb::unpin, .run = watched.plan.run, .name = name}, kNever);
-  }
+  for (const OwnPin& pin : pins_of(kinds, burst, watched, runs))
+    runs.session.ask({.verb = Verb::unpin, .run = pin.run, .name = pin.name}, kNever);
 }
 
 std::string describe(const radio::Burst& burst, Rounds dumped, const Watched& watched) {
@@ -314,6 +352,11 @@ class Dumper {
     fmt::print(stderr, "{}; it tries again\n", trouble());
   }
 
+  bool has_untried() {
+    const std::lock_guard lock(mutex_);
+    return !failure_ && std::ranges::any_of(unwritten_, [](const auto& each) { return each.second.empty(); });
+  }
+
   // Returns once all is written.
   void finish() {
     close();
@@ -403,13 +446,24 @@ class Follower {
         finder_(watched.times, watched.options.longest_s, next_),
         dumper_(watched, next_) {}
 
-  void run() {
-    while (!read_to_the_end()) continue;
-    pass_on(finder_.finish());
+  // The run may be resumed while its last dumps are written. Returns whether it has still ended once they are.
+  bool run() {
+    do {
+      while (!read_to_the_end()) continue;
+      pass_on(finder_.finish());
+      while (dumper_.has_untried() && has_ended()) session_.run_for(kRetryPeriod / 5);
+    } while (!has_ended());
     dumper_.finish();
+    return has_ended();
   }
 
  private:
+  bool has_ended() {
+    Statuses runs{session_};
+    const Status& run = runs.of(watched_.plan.run);
+    return !is_under_way(run.state) && run.logs.at(watched_.log).committed <= next_;
+  }
+
   // Or else up to rounds that have been trimmed, which it passes over.
   bool read_to_the_end() {
     const Options& options = watched_.options;
@@ -419,8 +473,9 @@ class Follower {
         frames = reader.next();
       } catch (const Failure&) {
         if (skip_trimmed()) return false;
-        if (finder_.open()) hold(*finder_.open());  // The graph may have failed just after an event.
-        throw;
+        if (has_failed(Statuses{session_}.of(watched_.plan.run).state)) pass_on(finder_.finish());
+        if (finder_.open()) hold(*finder_.open());
+        throw;  // The dumper still tries each burst that it has.
       }
       if (!frames) return true;
     }
@@ -456,16 +511,18 @@ class Follower {
     if (std::optional<radio::Burst> burst = finder_.add(event)) pass_on(std::move(burst));
   }
 
-  void hold(const radio::Burst& burst) {
+  radio::Burst hold(radio::Burst burst) {
     Statuses runs{session_};
+    widen_to_its_pins(burst, watched_, runs);
     // A source must not wait for the folder. By hand, a pin that somebody has removed is not to come back.
     const bool is_done = !watched_.options.bookmark && exists(watched_.folder / watched_.name_of(burst));
     if (is_done || pin(watched_.options.keep_pins ? kKept : kUnwritten, burst, watched_, runs))
       unpin({kOpen}, burst, watched_, runs);
+    return burst;
   }
 
   void pass_on(std::optional<radio::Burst> burst) {
-    if (burst) hold(*burst);
+    if (burst) burst = hold(std::move(*burst));
     dumper_.add(std::move(burst), finder_.settled());
   }
 
@@ -512,7 +569,7 @@ int serve_as_source(Options options) {
     ClientSession session(options.cluster.resolve());
     session.await_observation();
     const Watched watched(options, session);
-    Follower(watched, session).run();
+    if (!Follower(watched, session).run()) return 0;  // Its successor goes on.
   }
   own.ask({Verb::stop}, kNever);
   return 0;
@@ -533,7 +590,7 @@ int trigger(const Options& options) {
   std::error_code error;
   fs::create_directories(watched.folder, error);
   radio::insist(!error, fmt::format("cannot make the folder {}: {}", watched.folder.string(), error.message()));
-  options.here ? Follower(watched, session).run() : submit_keeper(watched, session);
+  options.here ? void(Follower(watched, session).run()) : submit_keeper(watched, session);
   return 0;
 }
 
