@@ -36,9 +36,9 @@ def watch(start, end, agent_pid):
 
 
 def sample_sending(end, sending):
-    """Bytes a second on each card, over short spans."""
+    """Bytes a second on each card, over short spans. There are two at least, however late this begins."""
     before, then = cards(), time.time()
-    while then < end:
+    while then < end or max(map(len, sending.values()), default=0) < 2:
         time.sleep(BURST_S)
         after, now = cards(), time.time()
         for card in before.keys() & after.keys():
