@@ -610,7 +610,8 @@ void CutKeeper::order_spares(const Part& part, Round cut, const Plan& plan, cons
 }
 
 // A snapshot belongs on its node's machine, while there is one, and on that machine's keepers. A large one whose node
-// is away from home goes there, so as to be there before the node.
+// is away from home goes there too, so as to be there before the node. No cut waits for that copy: the home may be
+// slow.
 void CutKeeper::order(NodeId node, const std::vector<Copy>& copies, Round cut, Medium medium, const Plan& plan,
                       const RunReports& reports) {
   const bool on_disk = medium == Medium::disk;
@@ -634,10 +635,7 @@ void CutKeeper::order(NodeId node, const std::vector<Copy>& copies, Round cut, M
     if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
   };
   const MachineId home = plan.home[node];
-  if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) {
-    for (const MachineId keeper : {machine, home}) ask(keeper);
-    if (keepers_.are_enough(std::array{machine, home}, enough)) return;
-  }
+  if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) ask(home);
   has_enough ? ask(machine) : void(std::ranges::for_each(keepers_of(machine, medium, plan, reports), ask));
 }
 

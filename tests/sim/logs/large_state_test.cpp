@@ -98,6 +98,29 @@ TEST_F(LargeState, UnfinishedCheckpointsMakeWayForTheNext) {
   EXPECT_TRUE(ends(run)) << files();
 }
 
+// Bug: 5001
+TEST_F(LargeState, ASlowHomeHoldsUpNoCheckpointOfANodeThatHasLeftIt) {
+  add("abcdefg", 4096);
+  const auto text = R"(node = [{ name = "dish", stage = "noise", params = { seed = 1 } },
+                               { name = "sum", stage = "mix", params = { seed = 2, pages = 4096 } }]
+                       link = [{ from = "dish", to = "sum", frame = 16 }]
+                       output = [{ name = "out", from = "sum", frame = 16 }])";
+  ASSERT_TRUE(cluster.submit(parse_graph(text, "g.toml", cluster.workload().catalog),
+                             {.clock = {.rate = 200}, .retain = 400, .machines = 7}));
+  world.run_for(10s);
+  ASSERT_GT(status().checkpoint, 0U);
+  const MachineId home = cluster.plan().home[kMixer];
+  machine(home).computer().kill_all();
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().placement[kMixer] != home; }, world.now() + 20s));
+  machine(home).computer().sickness.card_bytes_per_second = 2 * kMiB;
+  machine(home).start();
+  world.run_for(10s);
+  const Round before = status().checkpoint;
+  world.run_for(20s);
+  ASSERT_NE(cluster.plan().placement[kMixer], home);
+  EXPECT_GT(status().checkpoint, before) << to_text(status());
+}
+
 struct LargeStateUnderFaults : LargeState, testing::WithParamInterface<int> {
   Random random{static_cast<std::uint64_t>(GetParam())};
 
