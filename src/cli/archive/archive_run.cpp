@@ -2,6 +2,7 @@
 
 #include "archive/feed_dealer.hpp"
 #include "archive/seeder.hpp"
+#include "archive/series.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/watch_run.hpp"
 #include "linux/archive/worker_process.hpp"
@@ -95,12 +96,43 @@ std::vector<Rounds> join(const std::vector<RecordedSpan>& spans) {
   return feeds;
 }
 
+// A cluster that was restored from a backup gives a second history the same name. Rounds that are logged already are
+// not fed again, so nothing else would notice.
+void compare_overlaps(ArchiveOptions options, const RecordedSpan& earlier, const RecordedSpan& later) {
+  const auto shared = [&](std::size_t feed) {
+    return earlier.inputs[feed].rounds().within(later.inputs[feed].rounds());
+  };
+  std::vector<std::size_t> feeds;
+  for (std::size_t feed = 0; feed < earlier.inputs.size(); ++feed) {
+    if (!shared(feed).empty()) feeds.push_back(feed);
+  }
+  if (feeds.empty()) return;
+  options.folder = earlier.folder;
+  const OpenArchive one(options);
+  options.folder = later.folder;
+  const OpenArchive other(options);
+  for (const std::size_t feed : feeds) {
+    const LogSpec& spec = one.loaded.graph.feeds[feed];
+    archive::SeriesReader ones(one.archive, archive::input_path(spec.name), spec.frame_bytes);
+    archive::SeriesReader others(other.archive, archive::input_path(spec.name), spec.frame_bytes);
+    for (Round round = shared(feed).first; round < shared(feed).end; ++round) {
+      if (!std::ranges::equal(ones.at(round), others.at(round)))
+        throw BadInput(
+            fmt::format("{} and {} differ in round {} of {}, so they are of two histories; import each by itself",
+                        earlier.folder, later.folder, round, spec.name));
+    }
+  }
+}
+
 }  // namespace
 
 Status import_recording(ArchiveOptions options, const std::vector<std::string>& folders, const ClusterLocation& cluster,
                         const std::function<ClientSession&()>& get_session, const ArchiveRun& run) {
   const std::vector<RecordedSpan> spans = spans_in(options, folders);
   const std::vector<Rounds> feeds = join(spans);
+  for (std::size_t later = 1; later < spans.size(); ++later) {
+    for (std::size_t earlier = 0; earlier < later; ++earlier) compare_overlaps(options, spans[earlier], spans[later]);
+  }
   const Graph graph = OpenArchive(options).loaded.graph;
   remember_code(graph);
   const Round first = std::ranges::max(feeds, {}, &Rounds::first).first;

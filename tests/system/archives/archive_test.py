@@ -9,7 +9,7 @@ import signal
 import subprocess
 import unittest
 
-from support.cli import Case, Run, attempt, build_plugin, named, tidelock
+from support.cli import Case, Run, attempt, build_plugin, eventually, named, tidelock
 
 ROUNDS, FRAME = 3000, 1024
 FIRST = "0" * 15  # The name of a first piece.
@@ -91,6 +91,29 @@ class Archives(Case):
 
     def test_a_running_and_a_stopped_cluster_give_the_same_archive(self):
         self.assertEqual(self.hash, self.hash_while_running)
+
+    def test_spans_of_two_histories_make_no_recording(self):
+        graph = self.graph('name = "sky"\nnode = [{ name = "dish", stage = "input", frame = 1024 }]')
+        folder = self.scratch / "cluster"
+
+        def record(fed, name, first):
+            run = self.start(graph, "--rate", "max")
+            eventually(lambda: (run.status() or {}).get("state") == "running")
+            tidelock("feed", "--dir", folder, "dish", input=fed)
+            tidelock("export", self.scratch / name, "--dir", folder, "--from", first, "--to", len(fed) // FRAME)
+            tidelock("stop", "--dir", folder)
+            run.finish()
+            return self.scratch / name
+
+        start = record(self.fed[:100 * FRAME], "start", 0)
+        backup = shutil.copytree(folder, self.scratch / "backup", symlinks=True)
+        original = record(self.fed[:300 * FRAME], "original", 50)
+        shutil.rmtree(folder)
+        backup.rename(folder)
+        other = record(self.fed[:250 * FRAME] + bytes(250 * FRAME), "other", 200)
+        done = attempt("import", start, original, other, "--dir", self.scratch / "spliced")
+        self.assert_one_line(done, 2, "differ in round 250 of dish")
+        tidelock("import", start, original, "--dir", self.scratch / "joined")
 
     def test_it_can_be_checked_without_tidelock(self):
         self.assertEqual(hashlib.sha256((self.archive / "manifest.json").read_bytes()).hexdigest(), self.hash.decode().strip())
