@@ -73,7 +73,7 @@ int run(const Options& options) {
     loop.run();
     Request request = session.emplace(cluster.access(), &loop).prepare(graph, options.run.name, run, 300s);
     const auto keep_own_options = [&] {
-      request.options = run = options.run.resolve(graph, session->options_of(request.name, 300s));
+      request.options = run = options.run.resolve(graph, session->options_in_etcd(request.name, 300s));
     };
     if (session->view().cluster().phase == Phase::normal) keep_own_options();
     session->apply_before_agents(request, [&] { note_resumption(options.dir, request.name); });

@@ -309,7 +309,8 @@ Answer ClientSession::await_answer(const Request& request, Duration timeout) {
     throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",
                               request.options.machines, up));
   }
-  if (!answer && request.verb == Verb::submit && pending.last_error().empty() && view_.cluster().machines.size() == 1)
+  if (!answer && (request.verb == Verb::submit || request.verb == Verb::list) && pending.last_error().empty() &&
+      view_.cluster().machines.size() == 1)
     throw Failure("the cluster has only one machine; start another");
   if (!answer && pending.last_error().empty()) throw Failure("no agent of this cluster answers");
   if (!answer) throw Failure("no agent of this cluster answers: " + pending.last_error());
@@ -323,6 +324,14 @@ Status ClientSession::submit(const Graph& graph, const std::string& name, const 
 }
 
 std::optional<RunOptions> ClientSession::options_of(const std::string& name, Duration timeout) {
+  await_store(std::min(timeout, kPatience));
+  if (!may_write_) throw BadInput(kReadOnlyKey);
+  await_pulse(timeout);
+  ask({Verb::list}, timeout);
+  return options_in_etcd(name, timeout);
+}
+
+std::optional<RunOptions> ClientSession::options_in_etcd(const std::string& name, Duration timeout) {
   await_store(std::min(timeout, kPatience));
   const ClusterView named(loop_, network_, store_, {name});
   const auto is_known = [&] {

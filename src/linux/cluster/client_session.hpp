@@ -47,7 +47,10 @@ class ClientSession {
   Status ask(Request request, Duration timeout = kPatience);
   // The chosen run's status, and never the blank one of a cluster that is out of service.
   Status run_status();
-  // Of the run of that name, if etcd has one that was given to `submit` or `run`. It needs no agent.
+  // Of the run of that name, if etcd has one that was given to `submit` or `run`. It needs no agent, so etcd may be
+  // old.
+  std::optional<RunOptions> options_in_etcd(const std::string& name, Duration timeout);
+  // The same, once the agents have found etcd current.
   std::optional<RunOptions> options_of(const std::string& name, Duration timeout);
   // Delivers the graph to the cluster, and returns once the plan has it. The run is then the chosen one. Without a
   // name, it has the graph's.

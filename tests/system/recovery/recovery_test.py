@@ -1,10 +1,13 @@
 """etcd is lost, or put back to a snapshot, and `recover` rebuilds it from the disks."""
 # Cores: 1
+import signal
+import subprocess
 import time
 import unittest
 
 from support.nights import FRAME, Nights
 from support.agents import Cluster, attempt, eventually, tidelock
+from support.program import PATIENCE_S, PROGRAM
 
 
 class Recovery(Nights):
@@ -51,6 +54,19 @@ class Recovery(Nights):
         self.assert_exact(300, "--run", "done", seed=1)
         self.assert_exact(300, "--run", "stopped", seed=3)
         self.await_redundancy()
+
+    def test_a_submission_that_waits_out_a_recovery_keeps_the_runs_own_options(self):
+        cluster = self.start(3)
+        self.call("submit", self.graph, "--retain", 7000)
+        self.restart_without_etcd()
+        submission = subprocess.Popen([PROGRAM, "submit", self.graph, *cluster.address])
+        self.addCleanup(submission.kill)
+        self.assertRaises(subprocess.TimeoutExpired, submission.wait, 2)  # It has only the empty etcd to ask.
+        submission.send_signal(signal.SIGSTOP)
+        self.power_on(*cluster.machines)
+        self.recover(3)
+        submission.send_signal(signal.SIGCONT)
+        self.assertEqual((submission.wait(PATIENCE_S), self.status()["retain"]), (0, 7000))
 
     def test_a_snapshot_from_before_a_drain_does_not_have_the_moved_rounds_deleted(self):
         cluster = self.start(3)
