@@ -28,6 +28,7 @@ StreamWriter::~StreamWriter() {
 }
 
 void StreamWriter::write() {
+  ring_.renew_if_deleted();
   radio::Backlog& backlog = receiver_.backlog();
   const Time now = loop_.now();
   const radio::Position settled = backlog.hand_over(std::exchange(seasoned_, backlog.end()), [&](const auto& stretch) {

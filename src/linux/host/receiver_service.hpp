@@ -33,10 +33,11 @@ class ReceiverService {
   };
 
   void tick();
+  bool renew_memory();
   bool tend(StreamId id, Stream& stream);
 
   EventLoop& loop_;
-  StreamPlaces places_;
+  std::unique_ptr<StreamPlaces> places_;
   std::map<StreamId, Stream> streams_;
   bool has_jobs_ = true;
   bool is_shutting_down_ = false;

@@ -48,7 +48,7 @@ FolderStreams::FolderStreams(Loop& loop, fs::path machine_folder)
   if (unmoved.empty() && !fs::exists(folder_ / kStreamsFolder)) return;
   for (const StreamId id : streams_in(places().memory())) {
     Stream& stream = change(id, 0s);
-    stream.job = JobFile::parse(read_text(places_->memory(id) / JobFile::kName).value_or(""));
+    stream.job = JobFile::parse(read_text(places_->memory(id) / JobFile::kName).value_or(""), id);
     const auto marks = BookmarkFile::parse(read_text(places_->memory(id) / BookmarkFile::kName).value_or(""));
     stream.marks = marks.value_or(BookmarkFile{});
     stream.needed = stream.marks.needed();
@@ -84,11 +84,7 @@ const StreamPlaces& FolderStreams::places() {
   return places_.emplace(folder_);
 }
 
-StreamId FolderStreams::name_of(const StreamJob& job) const {
-  JobFile file{job};
-  file.job.rehearsal_origin_s = 0;
-  return name_of_stream(file.text());
-}
+StreamId FolderStreams::name_of(const StreamJob& job) const { return name_of_job(job); }
 
 std::vector<StreamId> FolderStreams::list() {
   std::vector<StreamId> ids;

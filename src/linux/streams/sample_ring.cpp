@@ -17,6 +17,13 @@ constexpr double kSlackSeconds = 1;  // For the service to make room.
 constexpr double kMostBytes = 64e9;
 constexpr std::uint64_t kBytesPerEntry = 8192;
 
+// 0 unless the folder above it is this user's too, since anybody may take a name in /dev/shm that has become free.
+ino_t own_folder_of(const std::filesystem::path& ring) {
+  struct stat status {};
+  if (lstat(ring.parent_path().parent_path().c_str(), &status) < 0 || status.st_uid != geteuid()) return 0;
+  return lstat(ring.parent_path().c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 }
@@ -70,6 +77,11 @@ SampleRing::~SampleRing() { munmap(memory_.data(), memory_.size()); }
 
 SampleRing::Entry& SampleRing::entry(std::uint64_t number) const {
   return reinterpret_cast<Entry*>(&memory_[kPageBytes])[number % header_->shape.entries];
+}
+
+bool SampleRing::is_deleted() const {
+  struct stat status {};
+  return fstat(file_.get(), &status) == 0 && status.st_nlink == 0;
 }
 
 bool SampleRing::try_lock() const {
@@ -162,7 +174,7 @@ void SampleRing::shed_memory() {
 }
 
 SampleRingWriter::SampleRingWriter(const std::filesystem::path& path, double bytes_per_s, Duration hold)
-    : ring_(SampleRing::find(path)) {
+    : path_(path), bytes_per_s_(bytes_per_s), folder_(own_folder_of(path)), ring_(SampleRing::find(path)) {
   if (!ring_) {
     SampleRing::Header::Shape shape;
     shape.block_bytes = std::clamp<std::uint64_t>(
@@ -196,6 +208,22 @@ SampleRingWriter::SampleRingWriter(const std::filesystem::path& path, double byt
     used.insert(ring_->entry(number).offset / header.shape.block_bytes);
   for (; !used.empty() && first_unused_ <= *used.rbegin(); ++first_unused_) {
     if (!used.contains(first_unused_)) free_.insert(first_unused_);
+  }
+}
+
+void SampleRingWriter::renew_if_deleted() {
+  if (!ring_->is_deleted()) return;
+  if (const ino_t folder = own_folder_of(path_); folder == 0 || folder == folder_) return;
+  try {
+    SampleRingWriter next(path_, bytes_per_s_, ring_->hold());
+    for (const SampleRing::Stretch& stretch : ring_->stretches()) {
+      const ByteView values =
+          ring_->memory_.subspan(ring_->header_->shape.blocks_at + stretch.offset, stretch.span.count());
+      next.ring_->count_dropped(values.size() - next.add(stretch.span.first, values, stretch.begun_at));
+    }
+    next.ring_->count_dropped(ring_->dropped_bytes());
+    *this = std::move(next);
+  } catch (const Failure&) {  // NOLINT(*empty-catch): the old ring serves until the next try.
   }
 }
 

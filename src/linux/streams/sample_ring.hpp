@@ -37,6 +37,7 @@ class SampleRing {
   SampleRing(const SampleRing&) = delete;
   ~SampleRing();
 
+  bool is_deleted() const;  // As systemd may do when the user logs out. Only those who have it mapped still see it.
   Pulse pulse() const;
   Duration hold() const;                   // Its last writer's.
   int writer() const;                      // Its process, or 0 if it has none.
@@ -77,11 +78,16 @@ class SampleRingWriter {
   SampleRing& ring() { return *ring_; }
   std::size_t add(Round first, ByteView values, Time now);  // Says how many it had room for.
   void tell(const SampleRing::Pulse& pulse);
+  // Once its folder has been made again, a ring that was deleted goes on there, with the samples that it had.
+  void renew_if_deleted();
 
  private:
   void reclaim();
   bool take_block();
 
+  std::filesystem::path path_;
+  double bytes_per_s_;
+  ino_t folder_;
   std::unique_ptr<SampleRing> ring_;
   std::uint64_t reclaimed_end_ = 0;  // Of the stretches.
   std::set<std::uint64_t> free_;     // Blocks,

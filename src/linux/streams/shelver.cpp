@@ -36,7 +36,8 @@ Shelver::Shelver(Loop& loop, const StreamPlaces& places, StreamId stream)
 bool Shelver::is_done() const { return writes_ == 0 && (!has_samples_in_memory() || has_failed_finally_); }
 
 void Shelver::tick() {
-  if (!ring_) ring_ = SampleRing::find(memory_ / kRingFile);
+  if (auto found = !ring_ || ring_->is_deleted() ? SampleRing::find(memory_ / kRingFile) : nullptr)
+    ring_ = std::move(found);
   // In this order: a ring with no writer does not grow, and a bookmark is set before the samples come.
   const bool has_writer = ring_ && ring_->writer() != 0;
   const std::vector<SampleRing::Stretch> all = ring_ ? ring_->stretches() : std::vector<SampleRing::Stretch>();

@@ -8,7 +8,6 @@
 
 #include "linux/disk/file_io.hpp"
 #include "linux/disk/listing.hpp"
-#include "linux/disk/private_folder.hpp"
 #include "linux/streams/sample_ring.hpp"
 #include "linux/streams/stream_texts.hpp"
 
@@ -23,21 +22,54 @@ constexpr const char* kMountsLink = "mounts";
 
 std::string memory_prefix() { return fmt::format("tidelock-{}-", geteuid()); }
 
-// A copy of a folder, or a new one in its place, gets other memory. Empty if there is no such folder.
-fs::path memory_for(const fs::path& folder) {
+// How the name of its memory begins. A copy of a folder, or a new one in its place, gets other memory. Empty if the
+// folder cannot be looked at, and errno then says why.
+std::string stem_for(const fs::path& folder) {
   struct statx status {};
   if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) < 0) return {};
   const std::string identity = fmt::format("{} {} {} {} {}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
                                            status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-  return fs::path(kMemory) / fmt::format("{}{:016x}", memory_prefix(), name_of_stream(identity));
+  return fmt::format("{}{:016x}", memory_prefix(), name_of_stream(identity));
+}
+
+// Only if that is certain. Any other error may pass.
+bool has_lost_its_folder(const fs::path& memory, const fs::path& folder) {
+  const std::string stem = stem_for(folder);
+  return stem.empty() ? errno == ENOENT || errno == ENOTDIR : !memory.filename().string().starts_with(stem);
+}
+
+std::vector<fs::path> own_memories(const std::string& stem) {
+  std::vector<fs::path> paths;
+  for (const fs::directory_entry& entry : list_entries(kMemory)) {
+    struct stat status {};
+    if (!entry.path().filename().string().starts_with(stem) || lstat(entry.path().c_str(), &status) < 0) continue;
+    if (S_ISDIR(status.st_mode) && status.st_uid == geteuid()) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+// Any user can be first with a name. So a machine's memory is this user's folder of that stem, however its name ends.
+fs::path find_or_make_memory(const std::string& stem) {
+  for (;;) {
+    if (const std::vector<fs::path> found = own_memories(stem); !found.empty()) return std::ranges::min(found);
+    std::string path = fs::path(kMemory) / stem;
+    if (mkdir(path.c_str(), S_IRWXU) == 0) return path;
+    if (errno != EEXIST) or_fail(-1, "create " + path);
+    if (!own_memories(stem).empty()) continue;
+    path += "-XXXXXX";
+    if (mkdtemp(path.data()) == nullptr) or_fail(-1, "create " + path);
+    if (own_memories(stem).size() > 1) rmdir(path.c_str());  // Another process has made one at the same moment.
+  }
 }
 
 Fd open_folder(const fs::path& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC)); }
 
+// And is this user's: another may take a name the moment that it is free.
 bool is_at(const Fd& folder, const fs::path& path) {
   struct stat opened {};
   struct stat named {};
-  return fstat(folder.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 && opened.st_ino == named.st_ino;
+  return fstat(folder.get(), &opened) == 0 && opened.st_uid == geteuid() && stat(path.c_str(), &named) == 0 &&
+         opened.st_ino == named.st_ino;
 }
 
 fs::path own_mounts() {
@@ -47,16 +79,13 @@ fs::path own_mounts() {
 
 // Processes that were killed have left it. Under other mounts its folder may be there, and only out of sight.
 void free_abandoned_memory() {
-  for (const fs::directory_entry& entry : list_entries(kMemory)) {
-    if (!entry.path().filename().string().starts_with(memory_prefix())) continue;
+  for (const fs::path& memory : own_memories(memory_prefix())) {
     std::error_code error;
-    if (fs::read_symlink(entry.path() / kMountsLink, error) != own_mounts()) continue;
-    const fs::path owner = fs::read_symlink(entry.path() / kOwnerLink, error);
-    const Fd folder = open_folder(entry.path());
-    struct stat status {};
-    if (!folder || fstat(folder.get(), &status) < 0 || status.st_uid != geteuid()) continue;
-    if (!error && flock(folder.get(), LOCK_EX | LOCK_NB) == 0 && memory_for(owner) != entry.path())
-      fs::remove_all(entry.path(), error);
+    if (fs::read_symlink(memory / kMountsLink, error) != own_mounts()) continue;
+    const fs::path owner = fs::read_symlink(memory / kOwnerLink, error);
+    const Fd folder = open_folder(memory);
+    if (!error && folder && flock(folder.get(), LOCK_EX | LOCK_NB) == 0 && has_lost_its_folder(memory, owner))
+      fs::remove_all(memory, error);
   }
 }
 
@@ -107,14 +136,15 @@ std::vector<StreamId> streams_in(const fs::path& folder) {
   return streams;
 }
 
-StreamPlaces::StreamPlaces(const fs::path& machine_folder)
-    : disk_(fs::absolute(machine_folder) / kStreamsFolder), memory_(memory_for(machine_folder)) {
-  if (memory_.empty()) or_fail(-1, "find " + machine_folder.string());
+StreamPlaces::StreamPlaces(const fs::path& machine_folder) : disk_(fs::absolute(machine_folder) / kStreamsFolder) {
+  const std::string stem = stem_for(machine_folder);
+  if (stem.empty()) or_fail(-1, "find " + machine_folder.string());
   free_abandoned_memory();
   do {  // Its last user may be freeing it.
-    make_private(memory_);
+    memory_ = find_or_make_memory(stem);
     use_ = open_folder(memory_);
-    if (use_ || errno != ENOENT) or_fail(use_ ? flock(use_.get(), LOCK_SH) : -1, "lock " + memory_.string());
+    if (!use_ && errno != ENOENT) or_fail(-1, "open " + memory_.string());
+    if (!has_lost_its_memory()) or_fail(flock(use_.get(), LOCK_SH), "lock " + memory_.string());
   } while (has_lost_its_memory());
   std::error_code ignored;
   fs::create_symlink(own_mounts(), memory_ / kMountsLink, ignored);
@@ -133,7 +163,7 @@ StreamPlaces::~StreamPlaces() {
 
 fs::path StreamPlaces::disk(StreamId stream) const { return disk_ / fmt::format("{:016x}", stream); }
 fs::path StreamPlaces::memory(StreamId stream) const { return memory_ / fmt::format("{:016x}", stream); }
-bool StreamPlaces::has_lost_its_disk() const { return memory_for(disk_.parent_path()) != memory_; }
+bool StreamPlaces::has_lost_its_disk() const { return has_lost_its_folder(memory_, disk_.parent_path()); }
 bool StreamPlaces::has_lost_its_memory() const { return !is_at(use_, memory_); }
 
 void StreamPlaces::fill_memory() const {

@@ -15,20 +15,28 @@ std::string check_line(const std::string& text) {
   return fmt::format("checksum {:08x}\n", checksum(std::as_bytes(std::span(text))));
 }
 
-}  // namespace
-
-std::string JobFile::text() const {
+std::string lines_of(const JobFile& file) {
+  const StreamJob& job = file.job;
   std::string text = fmt::format("frame {}\nrate {}\n", job.frame_bytes, job.rate);
   if (job.start) text += fmt::format("start {}\n", *job.start);
   if (job.real) text += fmt::format("real {:d}\n", *job.real);
   text += fmt::format("origin {}\n", job.rehearsal_origin_s);
-  for (const std::int64_t origin : origins) text += fmt::format("wanted_origin {}\n", origin);
-  for (const auto& [run, feed] : feeds) text += fmt::format("open {:016x} {}\n", run, feed);
-  return fmt::format("{}opening {}{}{}\n", text, opening, kCommandLine, job.command);
+  for (const std::int64_t origin : file.origins) text += fmt::format("wanted_origin {}\n", origin);
+  for (const auto& [run, feed] : file.feeds) text += fmt::format("open {:016x} {}\n", run, feed);
+  return fmt::format("{}opening {}{}{}\n", text, file.opening, kCommandLine, job.command);
 }
 
-JobFile JobFile::parse(const std::string& text) {
+}  // namespace
+
+std::string JobFile::text() const {
+  const std::string lines = lines_of(*this);
+  return check_line(lines) + lines;
+}
+
+JobFile JobFile::parse(const std::string& text, std::optional<StreamId> stream) {
   JobFile file;
+  const bool has_checksum = text.starts_with("checksum ");
+  if (has_checksum && !text.starts_with(check_line(text.substr(text.find('\n') + 1)))) return file;
   const std::size_t at = text.find(kCommandLine);
   if (at == std::string::npos || !text.ends_with('\n')) return file;
   file.job.command = text.substr(at + kCommandLine.size(), text.size() - 1 - at - kCommandLine.size());
@@ -47,7 +55,7 @@ JobFile JobFile::parse(const std::string& text) {
     std::pair<RunId, LogId> feed;
     if (word == "open" && values >> std::hex >> feed.first >> std::dec >> feed.second) file.feeds.insert(feed);
   }
-  return file;
+  return has_checksum || !stream || name_of_job(file.job) == stream ? file : JobFile{};
 }
 
 std::string BookmarkFile::text() const {
@@ -90,6 +98,12 @@ ByteSet BookmarkFile::needed() const {
 
 StreamId name_of_stream(const std::string& description) {
   return std::stoull(sha256(std::as_bytes(std::span(description))).substr(0, 16), nullptr, 16);
+}
+
+StreamId name_of_job(const StreamJob& job) {
+  JobFile file{job};
+  file.job.rehearsal_origin_s = 0;
+  return name_of_stream(lines_of(file));
 }
 
 }  // namespace tidelock

@@ -10,7 +10,8 @@ namespace tidelock {
 
 struct JobFile {
   static constexpr const char* kName = "job";
-  static JobFile parse(const std::string& text);
+  // An empty one unless it is whole. An earlier release's has no checksum, and is held against the stream's name.
+  static JobFile parse(const std::string& text, std::optional<StreamId> stream = {});
   std::string text() const;
 
   StreamJob job;
@@ -34,5 +35,6 @@ inline constexpr const char* kRingFile = "ring";
 inline constexpr const char* kRoomFile = "room";  // Of all streams: the bytes that they are to leave free.
 
 StreamId name_of_stream(const std::string& description);
+StreamId name_of_job(const StreamJob& job);
 
 }  // namespace tidelock

@@ -455,6 +455,63 @@ TEST_F(Stream, ASecondWriterIsRefused) {
               HasSubstr("another receiver"));
 }
 
+// Bug: 4112
+TEST_F(Stream, AJobWithAnyFlippedBitStartsNoOtherStream) {
+  const JobFile file{job, {{kRun, 1}}, {17}, 5};
+  const std::string text = file.text();
+  const std::string earlier = text.substr(text.find('\n') + 1);  // It had no checksum.
+  for (const std::string& whole : {text, earlier}) {
+    ASSERT_EQ(JobFile::parse(whole, id).text(), text);
+    for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+      std::string damaged = whole;
+      damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+      const JobFile read = JobFile::parse(damaged, id);
+      EXPECT_TRUE(read.feeds.empty() || (whole == text ? read.text() == text : agent->name_of(read.job) == id)) << bit;
+    }
+  }
+}
+
+// Bug: 4707
+TEST_F(Stream, AFolderThatCannotBeLookedAtForAMomentHasNotGone) {
+  const fs::path way = folder.path / "way";
+  fs::create_directories(folder.path / "above" / "machine");
+  fs::create_symlink("above", way);
+  const StreamPlaces there(way / "machine");
+  fs::remove(way);
+  fs::create_symlink("way", way);  // A loop stops root too.
+  EXPECT_FALSE(there.has_lost_its_disk());
+  fs::remove(way);
+  EXPECT_TRUE(there.has_lost_its_disk());
+}
+
+// Bug: 4709
+TEST_F(Stream, MemoryWhoseNameIsTakenGetsAnotherThatAllItsUsersFind) {
+  const fs::path usual = StreamPlaces(folder.path).memory();
+  fs::create_directory_symlink(folder.path / "nowhere", usual);
+  const std::string failure = attempt([&] { open(); });
+  fs::remove(usual);
+  ASSERT_EQ(failure, "");
+  EXPECT_NE(places->memory(), usual);
+  EXPECT_EQ(StreamPlaces(folder.path).memory(), places->memory());
+  hear({0, 5000}, 2s);
+  EXPECT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+}
+
+// Bug: 4517
+TEST_F(Stream, ARingThatIsDeletedGoesOnWithAllItsSamples) {
+  open();
+  hear({0, 5000});
+  fs::remove_all(places->memory());
+  receiver->renew_if_deleted();
+  hear({5000, 6000});
+  agent->tick();
+  receiver->renew_if_deleted();
+  hear({6000, 7000}, 2s);
+  agent->tick();
+  EXPECT_EQ(read(), set_of({{0, 7000}}));
+  EXPECT_TRUE(comes_to_disk(set_of({{0, 7000}})));
+}
+
 TEST_F(Stream, MemoryThatWasLeftIsFreedOnceItsFolderHasGone) {
   open();
   stop_service();
