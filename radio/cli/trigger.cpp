@@ -11,6 +11,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 #include <condition_variable>
 #include <cstring>
 #include <deque>
@@ -499,6 +500,24 @@ void submit_keeper(const Watched& watched, ClientSession& session) {
   fmt::print("{}\n", name);
 }
 
+// On a schedule, trimming takes a span's first voltages a known time after its event. They must last until it is
+// pinned.
+void insist_on_retention(const Watched& watched, ClientSession& session) {
+  constexpr double kTimeToPinS = 10;  // Through a failover.
+  Statuses runs{session};
+  runs.of(watched.plan.run);
+  for (const VoltageFiles::Feed& feed : watched.files.feeds()) runs.of(feed.run.run);
+  for (const auto& [id, run] : runs.known) {
+    const double rate = run.options.clock.rate;
+    const double needed = std::ceil((watched.options.longest_s + kTimeToPinS) * rate);
+    radio::insist(
+        !is_under_way(run.state) || static_cast<double>(run.options.retain) >= needed,
+        fmt::format("run {} would trim a burst before it was pinned; submit it with --retain {:.0f} or more, or "
+                    "give a shorter --longest",
+                    run.name, needed));
+  }
+}
+
 // It ends with the run that it watches.
 int serve_as_source(Options options) {
   radio::insist(SourceEnvironment::of_this_process() != nullptr, "--bookmark is for the cluster; leave it out");
@@ -530,6 +549,7 @@ int trigger(const Options& options) {
   session.run_status();  // It refuses a run that there is not.
   session.await_observation();
   const Watched watched(options, session);
+  if (!options.here) insist_on_retention(watched, session);
   std::error_code error;
   fs::create_directories(watched.folder, error);
   radio::insist(!error, fmt::format("cannot make the folder {}: {}", watched.folder.string(), error.message()));

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from radio_support.night import Night, connect, radio, tidelock
 from radio_support.scratch import eventually, named
-from tidelock import build_plugin
+from tidelock import BadInput, build_plugin
 
 STAGES = """
 #include <tidelock/radio/events.hpp>
@@ -41,10 +41,10 @@ class Retention(Night):
         source.write_text(STAGES)
         cls.plugin = build_plugin(source)
 
-    def watch(self, stage):
+    def watch(self, stage, rate="max"):
         self.design("--bandwidth", "2.048e6", "--frame", FRAME, "--inputs", 2, "--radius", 0.001, "--integration", 96,
                     "--plugin", self.plugin, "--trigger", stage)
-        self.night = self.start("--name", "dusk", "--rate", "max", "--retain", RETAIN, "--checkpoint-every", 96)
+        self.night = self.start("--name", "dusk", "--rate", rate, "--retain", RETAIN, "--checkpoint-every", 96)
         self.cluster, self.bursts, self.fed = connect(self.night.dir), self.folder / "bursts", 0
         self.sky = self.random.integers(-30, 30, 6000 * FRAME, dtype="int8").tobytes()
         self.keeper = radio.trigger(self.cluster, stage, self.bursts)
@@ -117,6 +117,11 @@ class Retention(Night):
         self.assertLess(noted["wanted"][0], 1000)
         self.assertLessEqual(noted["dumped"][0], 2500 + LAG - RETAIN)
         self.assertEqual(noted["dumped"][1], noted["wanted"][1])
+
+    def test_a_schedule_that_would_trim_a_burst_before_its_pin_is_refused(self):
+        with self.assertRaisesRegex(BadInput, "--retain 20000 or more"):
+            self.watch("brief", rate=1000)
+        self.assertFalse(self.bursts.exists())
 
 
 if __name__ == "__main__":
