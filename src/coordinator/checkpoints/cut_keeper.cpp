@@ -420,6 +420,8 @@ void CutKeeper::make_way_for_logs(Part& part, const Plan& plan, const RunReports
 
 // A part that full disks have stopped reaches no cut ahead of it, and its last may be far behind. Nothing could ever be
 // trimmed then. But rounds whose output is saved can be run again with no room at all, and a cut taken on the way.
+// So it is with a part whose input has come in a burst, and ended. Its cut is taken where the retention begins, since
+// what is retained can be exported only from there.
 void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
                                   const Progress& progress) {
   const Round usable = part.usable.value_or(kForever);
@@ -432,17 +434,21 @@ void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& pl
   for (const NodeId node : part.nodes)
     note(node, progress.nodes[node].generation == plan.generation ? progress.nodes[node].round : 0);
   bool would_trim = false;
+  bool awaits_input = false;
   for (const LogId log : part.logs) {
     const Round end = progress.committed(log);
     if (!graph_->is_feed(log)) note(graph_->log(log).node, end);
     would_trim |= end - std::min(end, plan.options.retain) > usable;
+    awaits_input |= graph_->is_feed(log) && progress.nodes[graph_->log(log).node].round >= end;
   }
-  const bool is_stalled = would_trim && passed > usable && lacks_room(part, plan, reports) &&
-                          part.best_start == part.usable && plan.options.is_original() && !start.restoring &&
-                          !plan.halted && part.passed_cut == 0;
+  const bool is_full = lacks_room(part, plan, reports);
+  const bool is_idle = awaits_input && plan.options.clock.rate == 0;
+  const Round wanted = is_full ? passed : passed - std::min(passed, plan.options.retain);
+  const bool is_stalled = would_trim && wanted > usable && (is_full || is_idle) && part.best_start == part.usable &&
+                          plan.options.is_original() && !start.restoring && !plan.halted && part.passed_cut == 0;
   if (!is_stalled || passed != part.stalled.first) part.stalled = {is_stalled ? passed : 0, loop_.now()};
   if (loop_.now() - part.stalled.second >= kStallPatience)
-    std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
+    std::tie(part.passed_cut, part.passed_in) = std::pair(wanted, plan.generation);
   if (part.passed_cut == 0) return;
   part.directive.take = part.passed_cut;
   wants_rewind_ |= plan.generation == part.passed_in;

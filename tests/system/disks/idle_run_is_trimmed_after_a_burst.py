@@ -2,7 +2,6 @@
 """A run with --rate max and --retain is fed in bursts. After each it must have a checkpoint that lets it be
 trimmed to its retention. With --control it has a rate."""
 # Bug: 1721
-# Open: always
 import os
 import sys
 import time
