@@ -113,11 +113,11 @@ class Cluster:
         else:
             self._of(run).stop()
 
-    def delete(self, run):
-        """Gives up a run that has ended, and frees its room."""
+    def delete(self, run, *, give_up_samples=False):
+        """Gives up a run that has ended, and frees its room. Samples that were never logged go only if given up."""
         if not run:
             raise BadInput("name the run to delete")
-        self._command("delete", f"--run={run}")
+        self._command("delete", f"--run={run}", *(["--give-up-samples"] if give_up_samples else []))
 
     def recover(self, machines, *, timeout=3600):
         """Waits for so many agents, and rebuilds etcd from their disks if it needs that. Returns what was found, as text."""

@@ -92,32 +92,39 @@ class OwnStream {
     shelver_.finish();
     const auto has_left = [&] { return volunteer.has_taken_leave() && !has_unchecked_samples(volunteer); };
     session_.client.run_until([&] { return has_left() || !session_.is_under_way(); }, kLongestLeave);
+    if (session_.is_run_done())
+      session_.client.run_until([&] { return !has_unchecked_samples(volunteer); }, kLongestLeave);
     session_.client.run_until([&] { return shelver_.is_done() || feed_.empty(); }, kLongestShelving);
     const ReceiverReport report = feed_.report();
     const bool is_whole = session_.is_run_done();
-    const bool is_spent = is_whole || (report.unlogged_bytes == 0 && !has_unchecked_samples(volunteer));
-    if (is_spent && report.kept_bytes == 0) return folder_.remove();
-    if (report.unlogged_bytes > 0 && !is_whole) {
+    const ByteSet unchecked = unchecked_samples(volunteer);
+    const bool has_waiting = report.unlogged_bytes > 0 && !is_whole;
+    if (!has_waiting && unchecked.empty() && report.kept_bytes == 0) return folder_.remove();
+    if (has_waiting) {
       fmt::print(stderr, "samples of rounds {} up to {} wait in {} for the next such receiver\n", report.unlogged.first,
                  report.unlogged.end, folder_.path().string());
     }
-    if (report.kept_bytes > 0) tell_of_kept(report);
+    if (report.kept_bytes > 0) tell_of_kept(report.kept, "did not take");
+    if (is_whole && !unchecked.empty()) tell_of_kept(rounds_of(hull_of(unchecked), session_.frame_bytes), "may lack");
     if (shelver_.has_samples_in_memory())
       throw Failure(fmt::format("{}; some are only in memory, until this host restarts", shelver_.trouble()));
   }
 
  private:
-  bool has_unchecked_samples(const Volunteer& volunteer) {
+  // The log has passed them, and has not been compared with them. A receiver that is cut off is told of no progress.
+  ByteSet unchecked_samples(const Volunteer& volunteer) {
     const std::vector<Bookmark> marks = streams_.bookmarks(id_);
-    const ByteSpan logged{0, first_byte_of(volunteer.acked(), session_.frame_bytes)};
-    return !marks.empty() && streams_.look(id_).held.overlaps(marks.front().wanted.within(logged));
+    if (marks.empty()) return {};
+    const Round end = session_.is_run_done() ? session_.plan().options.rounds : volunteer.acked();
+    return streams_.look(id_).held.within(marks.front().wanted.within({0, first_byte_of(end, session_.frame_bytes)}));
   }
+  bool has_unchecked_samples(const Volunteer& volunteer) { return !unchecked_samples(volunteer).empty(); }
 
-  void tell_of_kept(const ReceiverReport& report) {
+  void tell_of_kept(Rounds rounds, std::string_view verdict) {
     fmt::print(stderr,
-               "samples of rounds {} up to {}, which the log did not take, are kept in {}; "
+               "samples of rounds {} up to {}, which the log {}, are kept in {}; "
                "`tidelock read --feed {} --kept` on this host prints them\n",
-               report.kept.first, report.kept.end, folder_.path().string(), session_.plan().logs[session_.feed].name);
+               rounds.first, rounds.end, verdict, folder_.path().string(), session_.plan().logs[session_.feed].name);
   }
 
   void tick() {
@@ -128,7 +135,8 @@ class OwnStream {
     const ReceiverReport report = feed_.report();
     if (std::exchange(unlogged_bytes_, report.unlogged_bytes) < report.unlogged_bytes && trouble_.empty())
       session_.note_room_to_wait();
-    if (is_open_ && report.kept_bytes > 0 && !std::exchange(has_told_of_kept_, true)) tell_of_kept(report);
+    if (is_open_ && report.kept_bytes > 0 && !std::exchange(has_told_of_kept_, true))
+      tell_of_kept(report.kept, "did not take");
   }
 
   ReceiveSession& session_;

@@ -221,6 +221,10 @@ void check_plan(const Plan& plan) {
     well_formed(feed < plan.logs.size() && (list.empty() || list.rbegin()->first < plan.machines.size()),
                 "a plan with a receiver on no machine");
   }
+  for (const auto& [feed, holders] : plan.sample_holders) {
+    well_formed(feed < plan.logs.size() && !holders.empty() && holders.rbegin()->first < plan.machines.size(),
+                "a plan with samples on no machine");
+  }
   well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");

@@ -113,6 +113,13 @@ struct EarlierSources {
   bool operator==(const EarlierSources&) const = default;
 };
 
+// Whether a machine has samples that a feed's log lacks; see cluster/sample_holders.hpp.
+enum class Keeping : std::uint8_t {
+  maybe,   // It listens, or has yet to say that the log has all that it heard.
+  surely,  // The log has passed them, or takes no more.
+};
+using SampleHolders = std::map<LogId, std::map<MachineId, Keeping>>;
+
 // Its machines are a copy of the cluster's, and are not encoded with it.
 struct Plan : Directory {
   std::string name;
@@ -180,13 +187,15 @@ struct Plan : Directory {
   std::uint32_t bridge_s = 0;  // For how long the receivers have room to wait; 0 until some have been listed.
   EarlierSources earlier;
   FailureCause failure_cause;  // Comes with `failure`.
+  SampleHolders sample_holders;
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, earlier.second, numbering, furthest, flagged, earlier.third, hangs, first_submitted_at,
             kept_schedule, source_notes, patience_ms, moved_in, cells, passed, displaced, host_was_rescheduled, as_host,
-            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s, failure_cause)
+            as_guest, earlier.former, stopped_at, under_way_since, idle_orders, listed, bridge_s, failure_cause,
+            sample_holders)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,

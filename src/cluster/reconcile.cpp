@@ -277,9 +277,13 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   plan.may_lack_graph = false;
   renumber(plan.placement);
   renumber(plan.home);
-  for (auto& [feed, list] : plan.listed) {
-    for (const auto& [machine, listing] : std::exchange(list, {})) list[ids[machine]] = listing;
-  }
+  const auto renumber_by_feed = [&](auto& lists) {
+    for (auto& [feed, list] : lists) {
+      for (const auto& [machine, entry] : std::exchange(list, {})) list[ids[machine]] = entry;
+    }
+  };
+  renumber_by_feed(plan.listed);
+  renumber_by_feed(plan.sample_holders);
   for (LogLayout& log : plan.logs) {
     for (Segment& segment : log.sealed) renumber_each(segment.holders);
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);

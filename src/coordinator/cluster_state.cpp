@@ -86,6 +86,7 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   for (const auto& [run, other] : map.runs) {
     const OpenRun* guest = other.options.guest && other.options.guest->host == plan.run ? find(run) : nullptr;
     if (guest == nullptr) continue;
+    add_input_needed(other, guest->steering(), plan, ties.needed_by_guests);
     if (std::ranges::any_of(plan.logs, std::bind_front(needs_evidence, std::cref(plan)))) {
       const RunReports reports(detector, map, run);
       ties.awaits_guests |= guest->steering() == nullptr || !all_evidence_is_in(other, reports);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/sample_holders.hpp"
 #include "coordinator/checkpoints/pins.hpp"
 #include "coordinator/logs/catch_up.hpp"
 #include "coordinator/logs/proof.hpp"
@@ -9,6 +10,7 @@
 #include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
 #include "coordinator/runs/run_requests.hpp"
+#include "coordinator/runs/samples_left.hpp"
 #include "coordinator/status/describe.hpp"
 
 namespace tidelock {
@@ -190,6 +192,7 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   if (request_.verb == Verb::remove) {
     if (plan.state == RunState::deleted) return await_disks(plan, map);
     if (const auto held_up = vet_deletion(plan, map)) return *held_up;
+    if (const auto held_up = vet_samples(plan, map)) return *held_up;
     Plan& doomed = next.runs.at(plan.run);
     Plan heard = doomed;
     const bool all_heard = note_unsealed_ends(heard, RunReports(state_.detector, map, plan.run));
@@ -258,6 +261,28 @@ std::optional<Outcome> RequestHandler::vet_deletion(const Plan& plan, const Clus
     return refused_if(fmt::format("run {0} may still need its files; see `tidelock status --run {0}`", entry.name));
   }
   return std::nullopt;
+}
+
+// Nothing if it may go. Machines that are up are given time to close their receivers, and to compare their samples.
+std::optional<Outcome> RequestHandler::vet_samples(const Plan& plan, const ClusterMap& map) {
+  const auto is_received = [&](const auto& source) { return plan.has_receiver(source.first); };
+  const bool may_have_some = !plan.sample_holders.empty() || std::ranges::any_of(plan.options.sources, is_received);
+  if (request_.gives_up_samples || !may_have_some || !plan.has_started() || plan.under_way()) return std::nullopt;
+  const OpenRun* run = state_.find(plan.run);
+  const RunReports reports(state_.detector, map, plan.run);
+  const bool is_counted =
+      run != nullptr && run->steering() != nullptr && run->steering()->progress().logs.size() == plan.logs.size();
+  Plan heard = plan;
+  if (is_counted) heard.sample_holders = sample_holders_now(plan, reports, run->steering()->progress());
+  const bool all_heard = is_counted && reports.all_in() && !reports.calling_roll();
+  const bool is_settled = all_heard && (heard.sample_holders.empty() || !name_sample_holders(heard).empty());
+  if (!is_settled && age() < kRoomPatience) return Outcome{};
+  if (all_heard && heard.sample_holders.empty()) return std::nullopt;
+  const std::string holders = name_sample_holders(heard, is_settled ? Keeping::surely : Keeping::maybe);
+  return refused_if(fmt::format(
+      "run {0} may have the only copy of samples that were never logged: {1}; save them with `tidelock read --run {0} "
+      "--feed NAME --kept`, and then add --give-up-samples",
+      plan.name, holders.empty() ? "not every machine has answered" : holders));
 }
 
 Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {

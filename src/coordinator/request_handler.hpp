@@ -45,6 +45,7 @@ class RequestHandler {
   std::optional<Outcome> vet_lenders(const ClusterMap& next, bool is_resumed);
   std::optional<Outcome> vet_room(const Plan* plan, const ClusterMap& next);
   std::optional<Outcome> vet_deletion(const Plan& plan, const ClusterMap& map);
+  std::optional<Outcome> vet_samples(const Plan& plan, const ClusterMap& map);
   void look_for_graph();
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);

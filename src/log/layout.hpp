@@ -179,9 +179,10 @@ struct LogLayout {
   RoundSet reprieved;
   RoundSet found;               // Those of them that have since had all their copies. To miss them now is a loss.
   bool is_from_plugin = false;  // An output that a plugin's frames reach, and that might not come out the same again.
+  Rounds unflagged;             // Of a feed: its latest trimmed rounds that are known to have had no flags.
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
             borrowed, epoch_ends, end_is_guessed, last_written, returned, trimmed_under, reprieved, found,
-            is_from_plugin)
+            is_from_plugin, unflagged)
   bool operator==(const LogLayout&) const = default;
 
   // Its rounds are only ever copied. So it is acknowledged on more machines, and waits for those that know its end.

@@ -180,13 +180,14 @@ void FeedStreams::check(StreamId stream, ByteSpan span) {
         compare(stream, part, logged, samples);
       }));
     }
-    // Rounds that were trimmed are not wanted. Those that were lost may have their last copy here.
+    // Rounds that were lost may have their last copy here. So may those that were trimmed, unless they had no flags.
     const Round kept_from = layout().kept(rounds).next(rounds.first);
     const Round lost_end = std::max(rounds.first + 1, layout().lost.reach(rounds.first));
-    sound_.add(span.within(bytes_of({rounds.first, kept_from}, frame_bytes)));
-    if (kept_from == rounds.first && entries_.contains(stream)) {
+    const Rounds gone{rounds.first, kept_from == rounds.first ? lost_end : kept_from};
+    if (kept_from > rounds.first) sound_.add(span.within(bytes_of(gone.within(layout().unflagged), frame_bytes)));
+    if (entries_.contains(stream)) {
       Bookmark& mark = entries_.at(stream).mark;
-      mark.kept.add(span.within(bytes_of({rounds.first, lost_end}, frame_bytes)));
+      mark.kept.add(sound_.missing(span.within(bytes_of(gone, frame_bytes))));
       streams_.mark(stream, mark);
     }
     is_checking_ = false;

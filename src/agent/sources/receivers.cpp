@@ -7,7 +7,8 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kLookPeriod = 100ms;
-constexpr Duration kUsualClosure = 1s;  // A failover is over by then.
+constexpr Duration kUsualClosure = 1s;                               // A failover is over by then.
+constexpr std::string_view kPortIsTaken = "Address already in use";  // What a receiver says of EADDRINUSE.
 
 bool takes_input(const Plan& plan, LogId feed) {
   return is_logging(plan.state) && !plan.unproven && plan.logs[feed].tail.state == TailState::open;
@@ -154,7 +155,8 @@ void Receivers::steer_stream(LogId id, Feed& feed) {
 }
 
 // A feed that waits must not keep a port from one that is open. The two need the same port if they have the same
-// command, or are the same antenna and the other's receiver fails. With equal jobs they share the stream instead.
+// command, or are the same antenna and the other's receiver finds its port taken. With equal jobs they share the
+// stream.
 RunId Receivers::rival_of(LogId id, const Feed& feed) const {
   if (feed.closed_since > access_.loop.now() - kUsualClosure || plan_.options.sources.at(id).standby) return 0;
   const StreamJob job = job_of(id);
@@ -167,7 +169,7 @@ RunId Receivers::rival_of(LogId id, const Feed& feed) const {
       if (std::ranges::none_of(streams_->bookmarks(stream), is_rivals)) continue;
       const StreamState state = streams_->look(stream);
       is_shared |= stream == streams_->name_of(job);
-      fails |= state.reception == Reception::absent && !state.trouble.empty();
+      fails |= state.reception == Reception::absent && state.trouble.find(kPortIsTaken) != std::string::npos;
     }
     if (!is_shared && (rival.command == job.command || fails || rival.run == feed.yielded_to)) return rival.run;
   }

@@ -9,6 +9,7 @@
 #include "cli/archive/leased_pin.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cluster/sample_holders.hpp"
 #include "cluster/versions.hpp"
 #include "coordinator/runs/guests.hpp"
 #include "linux/archive/export_notes.hpp"
@@ -101,6 +102,7 @@ class Export {
     left_out_ += contents_ == Contents::outputs ? "not in it: the input, without which it cannot be audited\n"
                                                 : feeds_left_out();
     pieces_ = plan().pieces();
+    if (span == Span{}) left_out_ += samples_left_out(observation_->plan());
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
     fmt::print(stderr, "each machine has its pieces in {}; gather them here, and run this again without --scatter\n",

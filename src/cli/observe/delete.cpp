@@ -7,10 +7,10 @@
 namespace tidelock::cli {
 namespace {
 
-int remove(const ClusterOptions& location) {
+int remove(const ClusterOptions& location, bool gives_up_samples) {
   AnyCluster cluster(location);
   ClientSession& session = cluster.ready_session();
-  session.ask({Verb::remove}, 300s);
+  session.ask({.verb = Verb::remove, .gives_up_samples = gives_up_samples}, 300s);
   // These agents end with this command, so it sees them finish.
   const auto has_files = [&](const std::filesystem::path& machine) {
     return exists(machine / run_folder(session.view().choice().run));
@@ -25,8 +25,10 @@ Action define(CLI::App& app) {
   cluster->add_to(app);
   app.get_option("--run")->required()->description("Which run");
   app.get_option("--run")->check([](const std::string& name) { return name.empty() ? "it needs a name" : ""; });
+  const auto* gives_up =
+      app.add_flag("--give-up-samples", "Also those that receivers have, and that were never logged");
   app.footer("It returns once the disks have the order. A machine that is away deletes its share when it is back.");
-  return [cluster] { return remove(*cluster); };
+  return [cluster, gives_up] { return remove(*cluster, gives_up->as<bool>()); };
 }
 
 const Command kCommand(Group::observe, "delete", "Give up a run that has ended, and free its room", define);

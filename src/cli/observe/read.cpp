@@ -52,14 +52,20 @@ Rounds resolve(const SpanOptions& span, ClusterLocation& cluster) {
 }
 
 // Where the log has nothing, it begins with flags: before a trim, and beyond the end of a feed that takes no input.
+// So it begins at round 0, as `feed` does. It prints no flag in whose place a machine that is down may have a sample.
 void print_with_kept(Options& options, Rounds rounds) {
   KeptSamples kept(options.cluster, options.output);
   const Plan& plan = kept.plan();
   const LogLayout& log = kept.layout();
   options.cluster.run = {plan.name, plan.run};
   const Round most = std::max<Round>(1, kLogBatchBytes / log.frame_bytes);
-  Round next = rounds.first == ClusterReader::kItsStart ? log.trimmed : rounds.first;
+  Round next = rounds.first == ClusterReader::kItsStart ? 0 : rounds.first;
   std::uint64_t filled = 0;
+  const std::string absent = kept.absent_holders();
+  const auto lacks_holder = [&](Round round) {
+    return Failure(fmt::format("{} may have samples from round {} on, and is down; start it, or `tidelock forget` it",
+                               absent, round));
+  };
   const auto print_up_to = [&](Round end, const Frames* logged) {
     for (Round count = 0; next < end; next += count) {
       count = std::min(most, end - next);
@@ -67,7 +73,10 @@ void print_with_kept(Options& options, Rounds rounds) {
       for (Round i = 0; logged != nullptr && i < count; ++i)
         std::ranges::copy(logged->at(next + i), &frames[i * log.frame_bytes]);
       filled += kept.fill(next, frames);
-      write_fully(STDOUT_FILENO, frames);
+      const auto first_flag = absent.empty() ? frames.end() : std::ranges::find(frames, std::byte{0x80});
+      const Round whole = static_cast<Round>(first_flag - frames.begin()) / log.frame_bytes;
+      write_fully(STDOUT_FILENO, std::span(frames).first(whole * log.frame_bytes));
+      if (whole < count) throw lacks_holder(next + whole);
     }
   };
   const RoundSet untrimmed = log.kept({next, rounds.end});
@@ -80,6 +89,8 @@ void print_with_kept(Options& options, Rounds rounds) {
     while (const auto frames = reader.next()) print_up_to(frames->end(), &*frames);
   }
   print_up_to(std::min(rounds.end, std::max(kept.end(), log.trimmed)), nullptr);
+  const bool may_go_on = next < std::min(rounds.end, plan.options.rounds) && !kept.is_log_growing();
+  if (may_go_on && !absent.empty()) throw lacks_holder(next);
   fmt::print(stderr, "{} bytes of kept samples took the place of flags\n", filled);
 }
 

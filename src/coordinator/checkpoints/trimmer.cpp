@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace tidelock {
 namespace {
 constexpr Duration kTrimPeriod = 2s;
@@ -60,29 +62,58 @@ Round Trimmer::unwanted_input(const Plan& plan, const RunReports& reports, LogId
   return is_out_of_room ? read : std::min(read, cuts_.start_of_outputs(part, plan));
 }
 
-bool Trimmer::trim(Plan& plan, const RunReports& reports, const RoundSet& held, bool is_out_of_room, Time now) {
+// A run with no rate has no real time for a guest to keep.
+Round Trimmer::unwanted_by_guests(const Plan& plan, LogId feed, const Others& others) const {
+  const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : graph_.rate;
+  if (others.is_out_of_room || rate <= 0 || !others.needed_by_guests.contains(feed)) return kForever;
+  const Round needed = others.needed_by_guests.at(feed);
+  const Turn& turn = turns_[feed];
+  const double sampled = std::min(std::ceil(rate * to_seconds(kTrimPeriod)), static_cast<double>(turn.grown));
+  return std::max(needed - std::min(needed, plan.options.retain), turn.trimmed + static_cast<Round>(sampled));
+}
+
+// The count can miss the moment before a head fails, so a new epoch is taken for a flag.
+Round Trimmer::end_of_flags(LogId feed) {
+  const Progress::Mark& mark = progress_.logs[feed];
+  const Flags present{mark.epoch, mark.flagged, mark.committed};
+  Flags& flags = flags_.try_emplace(feed, present).first->second;
+  if (flags.epoch != present.epoch || flags.count != present.count) flags = present;
+  return flags.end;
+}
+
+void Trimmer::begin_turn(const Plan& plan, Time now) {
+  turn_ends_ = now + kTrimPeriod;
+  turns_.resize(plan.logs.size());
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Round committed = progress_.committed(log);
+    turns_[log] = {plan.logs[log].trimmed, committed, Rounds{turns_[log].committed, committed}.count()};
+  }
+}
+
+bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, Time now) {
   if (plan.options.retain == kForever) return false;
   bool any = false;
-  if (now >= turn_ends_) {
-    turn_ends_ = now + kTrimPeriod;
-    trimmed_before_turn_.clear();
-    for (const LogLayout& log : plan.logs) trimmed_before_turn_.push_back(log.trimmed);
-  }
+  if (now >= turn_ends_) begin_turn(plan, now);
   for (LogId log = plan.logs.size(); log-- > 0;) {  // The outputs first, since the feeds go by them.
+    LogLayout& layout = plan.logs[log];
+    if (layout.borrowed) continue;
+    const Round flags_end = layout.is_feed ? end_of_flags(log) : kForever;
     // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
-    if (plan.logs[log].borrowed || plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
+    if (layout.trimmed > turns_.at(log).trimmed) continue;
     const PartId part = cuts_.shape().part[graph_.log(log).node];
     const Round committed = progress_.committed(log);
     // Output before the cut's own would hold input back to an earlier one, though nobody has asked for it.
     const Round cut = cuts_.needed_from(part);
     const Round needed = cuts_.are_records_sparse(plan) ? cuts_.shape().round_at(graph_.log(log).node, cut) : cut;
-    const Round unwanted = graph_.is_feed(log) ? unwanted_input(plan, reports, log, is_out_of_room)
-                                               : std::min(committed - std::min(committed, plan.options.retain), needed);
-    if (unwanted > plan.logs[log].trimmed) {
+    const Round unwanted = layout.is_feed ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room),
+                                                     unwanted_by_guests(plan, log, others))
+                                          : std::min(committed - std::min(committed, plan.options.retain), needed);
+    if (unwanted > layout.trimmed) {
       any = true;
-      plan.logs[log].trimmed_under = plan.options.retain;
+      layout.trimmed_under = plan.options.retain;
+      if (unwanted > flags_end) layout.unflagged = {flags_end, unwanted};
     }
-    plan.logs[log].trim(unwanted, held);
+    layout.trim(unwanted, others.held);
   }
   if (any) plan.trimmed_under = std::min(plan.trimmed_under, plan.options.retain);
   return any;

@@ -129,9 +129,31 @@ Round after(Round round, double rounds) {
 // How many more rounds a log's members have room for.
 struct Fit {
   double beside_others = kForever;
-  double beside_its_graph = kForever;  // Of a feed.
+  double beside_its_graph = kForever;  // Of a feed,
+  double on_any_members = kForever;    // and the same if the fullest were replaced.
   bool gives_way = false;              // The last room is for a run that will free more.
 };
+
+double left_by_feed(MachineId id, const Room& room, double free_bytes, const RoomAccount& account) {
+  const bool can_go_on = room.way_on_bytes + kLeastLeadBytes <= free_bytes;
+  const bool keeps_way_back = !can_go_on && room.way_back_bytes > 0 && room.way_back_bytes <= free_bytes;
+  return std::max(account.left_by_feeds(id), keeps_way_back ? room.way_back_bytes + kChangeOfCodeBytes : 0);
+}
+
+// Whether enough machines have room for so many more rounds. Then the run goes round the others as they fill.
+bool can_go_round(double rounds, const Plan& plan, const std::vector<Room>& rooms, const RunReports& reports,
+                  const RoomAccount& account) {
+  const double bytes = rounds * std::ranges::max_element(rooms, {}, &Room::all_bytes)->all_bytes;
+  const Seats roomy(reports.racks(), [&](MachineId id) {
+    if (!reports.takes_work(id) || reports.short_of_disk(id)) return false;
+    const auto free_bytes = static_cast<double>(reports.free_bytes(id).value_or(0));
+    return free_bytes - bytes >=
+           std::max(left_by_feed(id, rooms[id], free_bytes, account), account.left_for_waiting(id));
+  });
+  return std::ranges::all_of(plan.logs, [&](const LogLayout& log) {
+    return log.borrowed || roomy.can_open(log.is_irreplaceable(), reports.in_service());
+  });
+}
 
 Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReports& reports,
            const RoomAccount& account) {
@@ -140,15 +162,14 @@ Fit fit_of(const LogLayout& log, const std::vector<Room>& rooms, const RunReport
     const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
     if (!free_bytes) continue;
     const Room& room = rooms[member.machine];
-    double left = log.is_feed ? account.left_by_feeds(member.machine) : account.left_by_outputs(member.machine);
-    const bool can_go_on = room.way_on_bytes + kLeastLeadBytes <= static_cast<double>(*free_bytes);
-    if (log.is_feed && !can_go_on && room.way_back_bytes > 0 && room.way_back_bytes <= static_cast<double>(*free_bytes))
-      left = std::max(left, room.way_back_bytes + kChangeOfCodeBytes);
+    const double left = log.is_feed ? left_by_feed(member.machine, room, static_cast<double>(*free_bytes), account)
+                                    : account.left_by_outputs(member.machine);
     if (left > 0)
       fit.beside_others = std::min(fit.beside_others, (static_cast<double>(*free_bytes) - left) / room.all_bytes);
     if (!log.is_feed) continue;
     const double most_free = account.room_in_place_of(member.machine, log);
-    fit.beside_its_graph = std::min(fit.beside_its_graph, room.rounds_within(most_free));
+    fit.on_any_members = std::min(fit.on_any_members, room.rounds_within(most_free));
+    fit.beside_its_graph = std::min(fit.beside_its_graph, fit.on_any_members);
     if (const double waiting = account.left_for_waiting(member.machine); waiting > 0) {
       const double rounds = (static_cast<double>(*free_bytes) - waiting) / room.all_bytes;
       fit.beside_its_graph = std::min(fit.beside_its_graph, rounds);
@@ -172,6 +193,7 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
   for (NodeId node = 0; node < shape.part.size(); ++node)
     fronts[shape.part[node]] = std::max(fronts[shape.part[node]], run.progress().furthest[node]);
 
+  double lacking_rounds = 0;  // Some member has no room for so many, though other machines may have.
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     if (layout.borrowed) continue;
@@ -181,7 +203,9 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
       limits.seconds_of_room = std::min(fewest / rate, limits.seconds_of_room.value_or(fewest / rate));
     const double rounds_to_trim = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, RoomAccount::kTrimLagS * rate});
     const double patience_s = plan.state == RunState::failed_but_logging ? to_seconds(RunSteering::kRoomPatience) : 0;
-    limits.are_near |= layout.is_feed && fewest < rounds_to_trim + patience_s * rate;
+    const double soon = rounds_to_trim + patience_s * rate;
+    limits.are_near |= fit.on_any_members < soon;
+    if (layout.is_feed && fewest < soon) lacking_rounds = std::max(lacking_rounds, soon);
     if (layout.tail.state != TailState::open && !plan.expects_more(log)) continue;
 
     const Round committed = run.progress().committed(log);
@@ -194,6 +218,7 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
     limits.ends[log] = std::min(for_graph, for_others);
     if (for_others < for_graph || fit.beside_others < account.shares()) limits.for_others.insert(log);
   }
+  limits.are_near |= lacking_rounds > 0 && !can_go_round(lacking_rounds, plan, rooms, reports, account);
   return limits;
 }
 

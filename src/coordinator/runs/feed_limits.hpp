@@ -14,7 +14,7 @@ struct FeedLimits {
   // Until the first feed stops for want of room, if the graph reads nothing. With no schedule, it goes by the graph's
   // rate.
   std::optional<double> seconds_of_room;
-  bool are_near = false;  // Some feed will stop for want of room before a trim could free any.
+  bool are_near = false;  // Some feed will stop for want of room, on any members, before a trim could free any.
 };
 
 FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports, const RoomAccount& account);

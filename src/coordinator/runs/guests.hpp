@@ -27,6 +27,9 @@ void follow_host(Plan& plan, const Graph& graph, const CutShape& shape, const Ru
 // Raises `ends`, by the host's feed, to what the guest has surely read of the host's present history.
 void add_input_read(const Plan& plan, const RunSteering& run, const RunReports& reports, const Plan& host,
                     std::map<LogId, Round>& ends);
+// Lowers `firsts`, by the host's feed, to where the guest would go back to. `run` is null until it is being steered. A
+// guest that has ended, or that trimming has overtaken, needs nothing.
+void add_input_needed(const Plan& plan, const RunSteering* run, const Plan& host, std::map<LogId, Round>& firsts);
 // For a guest with no checkpoint to go on from. Nothing while a machine that is away may have one.
 std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,
                                bool none_missing);

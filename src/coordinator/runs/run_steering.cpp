@@ -10,6 +10,7 @@
 #include "coordinator/logs/proof.hpp"
 #include "coordinator/runs/guests.hpp"
 #include "coordinator/runs/reruns.hpp"
+#include "coordinator/runs/samples_left.hpp"
 #include "coordinator/runs/schedule.hpp"
 #include "graph/drawing.hpp"
 
@@ -110,6 +111,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
                ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
   listeners_.steer(plan, *graph_, reports, progress_, loop_.now());
   if (is_stopping(plan) && listeners_.have_finished(plan, reports)) plan.enter(once_stopped(plan.state));
+  plan.sample_holders = sample_holders_now(plan, reports, progress_);
   if (!plan.options.rerun) watch_pace(plan, reports, ties);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                         // Nothing can be saved on one machine.
 
@@ -152,8 +154,9 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
            (ties.is_out_of_room && !why_it_cannot_resume(plan, *graph_, progress_, cuts_).empty());
   };
   const bool trims = plan.state == RunState::failed_but_logging ? gives_up_input() : !plan.ended();
-  const bool has_trimmed = trims && !plan.unproven && ties.may_trim &&
-                           trimmer_.trim(plan, reports, ties.held, ties.is_out_of_room, loop_.now());
+  const bool has_trimmed =
+      trims && !plan.unproven && ties.may_trim &&
+      trimmer_.trim(plan, reports, {ties.held, ties.needed_by_guests, ties.is_out_of_room}, loop_.now());
   if (plan.ended() || plan.unproven ? reports.all_in() : has_trimmed) plan.retained = cuts_.retained();
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     LogLayout& log = plan.logs[id];

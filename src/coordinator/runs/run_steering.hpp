@@ -34,6 +34,7 @@ struct Ties {
   // While a feed's end rests on evidence: by feed, how far guests have read, and whether some have yet to be heard.
   std::map<LogId, Round> read_by_guests;
   bool awaits_guests = false;
+  std::map<LogId, Round> needed_by_guests;  // By feed: from where on; see Trimmer.
   // For a re-run, once its lenders are being steered.
   const Plan* feeds = nullptr;
   const StretchKeeper* stretches = nullptr;

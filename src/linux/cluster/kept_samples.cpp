@@ -1,7 +1,8 @@
 #include "linux/cluster/kept_samples.hpp"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
+#include "cluster/status.hpp"
 #include "linux/disk/listing.hpp"
 #include "linux/disk/stored_plans.hpp"
 #include "linux/streams/own_folder.hpp"
@@ -83,11 +84,7 @@ void KeptSamples::add_shelf(const std::shared_ptr<StreamShelf>& shelf, const Byt
 
 void KeptSamples::look_on(MachineId machine) {
   const std::string name = plan_.machines[machine].name;
-  if (!plan_.machines[machine].up) {
-    if (session_->view().cluster().standing(machine) != Standing::forgotten)
-      spdlog::warn("{} is down, so any samples that it keeps are left out", name);
-    return;
-  }
+  if (!plan_.machines[machine].up) return;
   const Pulled news = pull(machine, 0, {}).first;
   connections_.erase(machine);
   for (const StreamNews& stream : news.streams) {
@@ -134,11 +131,24 @@ std::pair<Pulled, std::vector<SampleSpan>> KeptSamples::pull(MachineId id, Strea
   return std::move(*answer);
 }
 
+bool KeptSamples::is_log_growing() const {
+  return session_ && is_logging(plan_.state) && !plan_.unproven && layout().tail.state == TailState::open;
+}
+
 Round KeptSamples::end() const {
-  if (session_ && is_logging(plan_.state) && !plan_.unproven && layout().tail.state == TailState::open) return 0;
+  if (is_log_growing()) return 0;
   Round end = 0;
   for (const Stream& stream : streams_) end = std::max(end, rounds_of(hull_of(stream.held), layout().frame_bytes).end);
   return end;
+}
+
+std::string KeptSamples::absent_holders() const {
+  std::vector<std::string> names;
+  if (!session_ || !plan_.sample_holders.contains(feed_)) return {};
+  for (const auto& [id, keeping] : plan_.sample_holders.at(feed_)) {
+    if (!plan_.machines[id].up) names.push_back(plan_.machines[id].name);
+  }
+  return names.empty() ? "" : first_few(std::move(names));
 }
 
 std::uint64_t KeptSamples::fill(Round first, std::span<std::byte> frames) {

@@ -15,7 +15,10 @@ class KeptSamples {
 
   const Plan& plan() const { return plan_; }
   const LogLayout& layout() const { return plan_.logs[feed_]; }
+  bool is_log_growing() const;
   Round end() const;  // Of the last round that any are of; but 0 while the log is taking them itself.
+  // The machines that are down, and may have some. Empty if there are none.
+  std::string absent_holders() const;
   // Puts them in the place of the flags in those frames, but not into a round whose other samples they contradict.
   // Says how many bytes it has filled.
   std::uint64_t fill(Round first, std::span<std::byte> frames);

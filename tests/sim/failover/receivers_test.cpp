@@ -1,5 +1,7 @@
 // Feeds that are pulled from receivers: what is logged, flagged and kept, and for how long a feed stands.
 #include "agent/sources/pull.hpp"
+#include "client/guest_planner.hpp"
+#include "cluster/sample_holders.hpp"
 #include "cluster/sky.hpp"
 #include "support/small_run.hpp"
 #include "upgrades/console.hpp"
@@ -209,7 +211,7 @@ TEST_F(Receiving, ADrainDoesNotReleaseTheOnlyCopyOfKeptSamples) {
   ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
   world.run_for(5s);
   EXPECT_NE(status().machines[id].needed_for, "");
-  ASSERT_TRUE(cluster.ask({.verb = Verb::remove, .run = run}, 10s));
+  ASSERT_TRUE(cluster.ask({.verb = Verb::remove, .run = run, .gives_up_samples = true}, 10s));
   world.run_for(5s);
   EXPECT_EQ(cluster.ask({.verb = Verb::list}, 10s)->machines[id].needed_for, "");
 }
@@ -556,11 +558,157 @@ TEST_F(Receiving, ADeletedRunKeepsNoSamples) {
   const RunId run = cluster.plan().run;
   ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
   world.run_for(5s);
-  ASSERT_TRUE(cluster.ask({.verb = Verb::remove, .run = run}, 10s));
+  ASSERT_TRUE(cluster.ask({.verb = Verb::remove, .run = run, .gives_up_samples = true}, 10s));
   world.run_for(30s);
   holder.start();
   world.run_for(30s);
   for (SimMachine& each : cluster.machines()) EXPECT_THAT(each.streams().list(), IsEmpty());
+}
+
+struct SamplesLeft : Receiving {
+  // Its receiver goes on, and is the only one to hear those bytes.
+  SimMachine& send_a_twin_away(ByteSpan only_there) {
+    SimMachine& away = twin();
+    for (SimMachine& each : cluster.machines()) {
+      if (&each != &away) lose(each, only_there);
+    }
+    away.computer().kill_all();
+    return away;
+  }
+  std::string refusal_to_delete() {
+    try {
+      return cluster.ask({.verb = Verb::remove}, 20s) ? "" : "no answer";
+    } catch (const BadInput& refusal) {
+      return refusal.what();
+    }
+  }
+  std::uint64_t kept_bytes() {
+    std::uint64_t bytes = 0;
+    const Status now = status();
+    for (const ReceiverStatus& each : now.logs[kFeed].receivers) bytes += each.report.kept_bytes;
+    return bytes;
+  }
+};
+
+// The parameter is the seconds until the stop. After ten, the rounds that wait are flagged, and their samples kept.
+struct SamplesLeftAtAStop : SamplesLeft, testing::WithParamInterface<int> {};
+
+// Bugs: 4700, 4701, 4708
+TEST_P(SamplesLeftAtAStop, BarADeletionWhetherTheirMachineIsUpOrDown) {
+  begin("abcde");
+  const ByteSpan only_there = soon(200ms, 3s);
+  SimMachine& holder = send_a_twin_away(only_there);
+  const std::string whose = "feed in0 on " + holder.computer().name();
+  world.run_for(GetParam() * 1s);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  ASSERT_THAT(refusal_to_delete(), testing::HasSubstr(whose + " (down)"));
+  holder.start();
+  world.run_for(10s);
+  ASSERT_THAT(refusal_to_delete(), testing::HasSubstr(whose));
+  EXPECT_THAT(samples_left_out(cluster.plan()), testing::HasSubstr(whose));
+
+  cut_all_power();
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &holder) each.start();
+  }
+  world.run_for(20s);
+  ASSERT_THAT(refusal_to_delete(), testing::HasSubstr(whose + " (down)"));
+  holder.start();
+  world.run_for(10s);
+  EXPECT_TRUE(held_on(holder).covers(only_there));
+}
+INSTANTIATE_TEST_SUITE_P(WaitingOrKept, SamplesLeftAtAStop, testing::Values(5, 20));
+
+TEST_F(SamplesLeft, AreNoneAfterAnOrdinaryStop) {
+  begin("abcde");
+  EXPECT_EQ(samples_left_out(cluster.plan()), "");
+  ASSERT_TRUE(cluster.ask({.verb = Verb::stop}, 10s));
+  const Time began = world.now();
+  EXPECT_EQ(refusal_to_delete(), "");
+  EXPECT_LT(world.now() - began, 2s);
+}
+
+// Bug: 4104
+TEST_F(SamplesLeft, StayThoughTheirFlagsHaveBeenTrimmedButNotThoseThatWereLoggedSince) {
+  prepare("abcde");
+  options.retain = 5 * kRate;
+  observe();
+  const ByteSpan only_there = soon(200ms, 300ms);
+  SimMachine& holder = send_a_twin_away(only_there);
+  world.run_for(60s);
+  ASSERT_GT(log(kFeed).trimmed * kFrameBytes, only_there.end + 40 * kBytesPerS);
+  holder.start();
+  world.run_for(10s);
+  EXPECT_TRUE(held_on(holder).covers(only_there));
+  EXPECT_GE(kept_bytes(), only_there.count());
+  EXPECT_LT(kept_bytes(), 15 * kBytesPerS);  // The log took so long to get over its wait.
+}
+
+// Bug: 4703
+TEST_F(Receiving, AnotherRunsMistakeClosesNoReceiverOfAFeedThatWaits) {
+  prepare("abcde");
+  options.sources[kFeed].standby = false;
+  observe();
+  cut_all_power();
+  lose_etcd();
+  for (const char* name : {"m0", "m1", "m4"}) cluster.machine(name).start();
+  world.run_for(10s);
+  recover(3);
+  const RunId waiting = cluster.plan().run;
+  ASSERT_EQ(count_running("listen "), 1);
+  options.sources[kFeed].command = "broken {node}";
+  options.machines = 3;
+  ASSERT_TRUE(cluster.submit(graph, options, 60s, "trial"));
+  world.run_for(10s);
+  ASSERT_EQ(log(kFeed).tail.state, TailState::open);
+  ASSERT_NE(cluster.map().runs.at(waiting).logs[kFeed].tail.state, TailState::open);
+  EXPECT_EQ(count_running("listen "), 1);
+}
+
+// The guest needs 0.4 of a core.
+struct AGuestAfterAWait : Receiving {
+  static constexpr Round kRetained = 10 * kRate;
+  RunId host = 0;
+  RunId guest = 0;
+
+  void wait_a_minute() {
+    prepare("abc");
+    const Graph follower = graph;
+    graph = parse_graph(fmt::format("name = 'sky'\nrate = {}\nnode = [{{ name = 'in0', stage = 'input', frame = {} }}]",
+                                    kRate, kFrameBytes),
+                        "sky.toml", cluster.workload().catalog);
+    options.retain = kRetained;
+    observe([&] {
+      host = cluster.plan().run;
+      RunOptions following;
+      following.guest = plan_guest(follower, cluster.plan(), graph);
+      cluster.workload().round_cost = [](NodeId node) { return node == 0 ? 2ms : 0ms; };
+      guest = cluster.submit(follower, following, 60s, "guest").value().run;
+    });
+    for (SimMachine& each : cluster.machines()) each.computer().kill_all();
+    world.run_for(60s);
+    start_all();
+  }
+  Status status_of(RunId run) { return cluster.ask({.run = run}, 10s).value(); }
+  Round sampled() const { return sky->sent("in0") / kFrameBytes; }
+};
+
+// Bug: 4404
+TEST_F(AGuestAfterAWait, KeepsItsInputWhileItGains) {
+  wait_a_minute();
+  world.run_for(90s);
+  const Status status = status_of(guest);
+  EXPECT_EQ(status.state, RunState::running) << status.failure;
+  EXPECT_GT(status.logs[kOutput].committed + kRate, sampled());
+  EXPECT_GT(status_of(host).logs[kFeed].trimmed + kRetained + 5 * kRate, sampled());
+}
+
+TEST_F(AGuestAfterAWait, LosesItsInputIfItCannotKeepRealTime) {
+  wait_a_minute();
+  cluster.workload().round_cost = [](NodeId node) { return node == 0 ? 20ms : 0ms; };
+  world.run_for(90s);
+  EXPECT_THAT(status_of(guest).failure, testing::HasSubstr("fallen out of the retention"));
+  EXPECT_GT(status_of(host).logs[kFeed].trimmed + kRetained + 5 * kRate, sampled());
 }
 
 struct ChangedCommand : Receiving, testing::WithParamInterface<const char*> {};

@@ -161,6 +161,21 @@ TEST_F(PromisedRoom, AFailedRunKeepsAllThoughItsDisksAreFullForAMoment) {
   EXPECT_EQ(refusal_of("sky", retaining(4)), "");
 }
 
+// Bug: 4002
+TEST_F(PromisedRoom, AFailedRunKeepsAllThoughOneDiskSlowlyRunsOutOfRoom) {
+  add("abcd", 1024);
+  break_the_stage();
+  record("other", {.rounds = 1 << 20, .clock = {.rate = 1}, .retain = 8});
+  const RunId sky = record("sky", retaining(4));
+  world.run_for(10s);
+  ASSERT_EQ(status_of(sky).state, RunState::failed_but_logging);
+  const MachineId member = cluster.plan().logs[kFeed].tail.ensemble.members.back().machine;
+  drive(member).set_size(drive(member).used_bytes() + 64 * kMiB);
+  world.run_for(90s);
+  ASSERT_FALSE(cluster.plan().logs[kFeed].tail.ensemble.includes(member));
+  EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
+}
+
 // The parameter is whether the machine returns.
 struct OneFullAndOneAway : PromisedRoom, testing::WithParamInterface<bool> {};
 

@@ -1,14 +1,17 @@
 #!/usr/bin/python3
 """A feed has lost its quorum for good, and its receiver has heard on. `read --kept` gives the log and then those
-samples, while the run waits and once it is stopped. With `folder` no cluster runs by then."""
-# Bug: 2703
-# Cases: folder
+samples, while the run waits and once it is stopped. With `folder` no cluster runs by then. With `trimmed` the run has
+a retention. Once the receiver's machine is down too, `read` must fail and `delete` refuse."""
+# Bug: 2703, 4111, 4701, 4708
+# Cases: folder, trimmed
 import os
 import signal
 import sys
 
 from support.lab import (FRAME, PER_SECOND, RECEIVE, Digitiser, Lab, cluster_with_ports, dish, frame, need, ok,
                          power_off, said, until, write_graph)
+
+RETAIN = 2 * PER_SECOND
 
 
 def send_for(seconds):
@@ -30,17 +33,20 @@ with Lab() as c:
     else:
         cluster_with_ports(c, 5)
         write_graph(c, RECEIVE)
-        ok(c("submit", c.graph, "--machines", 5))
+        ok(c("submit", c.graph, "--machines", 5, *["--retain", RETAIN] * ("trimmed" in sys.argv)))
     need(until(lambda: c.healthy() and dish(c).get("source_pid"), 60), "no source")
     digitiser = Digitiser(c)
     need(until(lambda: dish(c).get("acked", 0) > 2 * PER_SECOND, 60), "no samples")
     first, pids = PER_SECOND, [machine["pid"] for machine in c.status()["machines"]]
+    if "trimmed" in sys.argv:
+        need(until(lambda: dish(c).get("first", 0) > 0, 60), "nothing is trimmed")
+        first = until(lambda: dish(c).get("acked"))
     if "folder" in sys.argv:
         c.procs["run"].send_signal(signal.SIGSTOP)
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
     else:
-        power_off(c, set(c.machines) - set(dish(c)["machines"][:2]))
+        power_off(c, absent := set(c.machines) - set(dish(c)["machines"][:2]))
     send_for(4)
     digitiser.on = False
     digitiser.join()
@@ -51,3 +57,16 @@ with Lab() as c:
     if "folder" not in sys.argv:
         ok(c("stop"))
         assert has_all()
+        holder = next(each["machine"] for each in until(lambda: dish(c))["receivers"] if each["unlogged_bytes"])
+        power_off(c, [holder])
+        for machine in c.machines:
+            if machine in absent:
+                c.agent(machine, pre=["env", f"PORT={c.ports[machine]}"])
+        need(until(lambda: (x := c.status()) and sum(each["up"] for each in x["machines"]) == 4 and
+                   not any(each["up"] for each in x["machines"] if each["name"] == holder), 60), "it is not down")
+        done = c("read", "--feed", "dish", "--kept")
+        assert done.returncode == 1 and holder in said(done), said(done)
+        name = until(c.status)["name"]
+        done = c("delete", "--run", name)
+        assert done.returncode == 2 and f"{holder} (down)" in said(done), said(done)
+        ok(c("delete", "--run", name, "--give-up-samples"))
