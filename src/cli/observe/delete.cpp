@@ -25,10 +25,10 @@ Action define(CLI::App& app) {
   cluster->add_to(app);
   app.get_option("--run")->required()->description("Which run");
   app.get_option("--run")->check([](const std::string& name) { return name.empty() ? "it needs a name" : ""; });
-  const auto* gives_up =
-      app.add_flag("--give-up-samples", "Also those that receivers have, and that were never logged");
+  const auto gives_up = std::make_shared<bool>();
+  app.add_flag("--give-up-samples", *gives_up, "Also those that receivers have, and that were never logged");
   app.footer("It returns once the disks have the order. A machine that is away deletes its share when it is back.");
-  return [cluster, gives_up] { return remove(*cluster, gives_up->as<bool>()); };
+  return [cluster, gives_up] { return remove(*cluster, *gives_up); };
 }
 
 const Command kCommand(Group::observe, "delete", "Give up a run that has ended, and free its room", define);
