@@ -40,7 +40,6 @@ with Lab() as c:
     first, pids = PER_SECOND, [machine["pid"] for machine in c.status()["machines"]]
     if "trimmed" in sys.argv:
         need(until(lambda: dish(c).get("first", 0) > 0, 60), "nothing is trimmed")
-        first = until(lambda: dish(c).get("acked"))
     if "folder" in sys.argv:
         c.procs["run"].send_signal(signal.SIGSTOP)
         for pid in pids:
@@ -52,8 +51,11 @@ with Lab() as c:
     digitiser.join()
     if "folder" in sys.argv:
         c.kill("run")
+    if "trimmed" in sys.argv:
+        first = until(lambda: dish(c))["acked"]
     assert until(has_all)
-    assert len(ok(c("read", "--feed", "dish"))) < (digitiser.sent - 2 * PER_SECOND) * FRAME, "the feed has not waited"
+    logged = first if "trimmed" in sys.argv else len(ok(c("read", "--feed", "dish"))) // FRAME
+    assert logged < digitiser.sent - 2 * PER_SECOND, "the feed has not waited"
     if "folder" not in sys.argv:
         ok(c("stop"))
         assert has_all()
@@ -64,8 +66,8 @@ with Lab() as c:
                 c.agent(machine, pre=["env", f"PORT={c.ports[machine]}"])
         need(until(lambda: (x := c.status()) and sum(each["up"] for each in x["machines"]) == 4 and
                    not any(each["up"] for each in x["machines"] if each["name"] == holder), 60), "it is not down")
-        done = c("read", "--feed", "dish", "--kept")
-        assert done.returncode == 1 and holder in said(done), said(done)
+        assert until(lambda: (x := c("read", "--feed", "dish", "--kept")).returncode == 1 and
+                     f"{holder} may have samples" in said(x), 60)
         name = until(c.status)["name"]
         done = c("delete", "--run", name)
         assert done.returncode == 2 and f"{holder} (down)" in said(done), said(done)
