@@ -6,7 +6,7 @@
 
 **Fix.** Samples that have not been compared stay, and are named. See [When samples may go](../observatory/when-samples-may-go.md).
 
-**Cost.** If the cluster ends before the comparison, the receiver waits 3 s, and leaves a folder that may have nothing new.
+**Cost.** One that cannot read the log waits 3 s, and leaves a folder that may have nothing new. If `tidelock run` has ended by then, it goes by the feed's count of flags.
 
 **Test.** The case `done` of `tests/system/sources/receivers_started_by_hand_flag_nothing_that_another_holds.py`.
 

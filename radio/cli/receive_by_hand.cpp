@@ -4,6 +4,7 @@
 
 #include "agent/sources/feed_streams.hpp"
 #include "cluster/live_run.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "linux/streams/folder_streams.hpp"
 #include "linux/streams/own_folder.hpp"
 #include "linux/streams/shelver.hpp"
@@ -92,8 +93,10 @@ class OwnStream {
     shelver_.finish();
     const auto has_left = [&] { return volunteer.has_taken_leave() && !has_unchecked_samples(volunteer); };
     session_.client.run_until([&] { return has_left() || !session_.is_under_way(); }, kLongestLeave);
-    if (session_.is_run_done())
-      session_.client.run_until([&] { return !has_unchecked_samples(volunteer); }, kLongestLeave);
+    const auto has_compared = [&] {
+      return !has_unchecked_samples(volunteer) || session_.options.cluster.is_stopped();
+    };
+    if (session_.is_run_done()) session_.client.run_until(has_compared, kLongestLeave);
     session_.client.run_until([&] { return shelver_.is_done() || feed_.empty(); }, kLongestShelving);
     const ReceiverReport report = feed_.report();
     const bool is_whole = session_.is_run_done();
@@ -111,12 +114,23 @@ class OwnStream {
   }
 
  private:
-  // The log has passed them, and has not been compared with them. A receiver that is cut off is told of no progress.
+  // No flag in the log lies beyond this round. A receiver that is cut off is told of no progress, but sees the run end.
+  Round end_of_flags(const Volunteer& volunteer) {
+    if (!session_.is_run_done()) return volunteer.acked();
+    const ClusterLocation& cluster = session_.options.cluster;
+    const bool has_gone = cluster.is_stopped();  // Then no log can be read, and its count of flags has to do.
+    const Plan plan = has_gone ? stored_plan(cluster.dir, {.run = session_.plan().run}) : session_.plan();
+    if (has_gone && !plan.flagged.contains(session_.feed)) return 0;
+    const Tail& tail = plan.logs[session_.feed].tail;
+    return tail.is_final() ? tail.first : plan.options.rounds;
+  }
+
+  // The log may have flags for them, and has not been compared with them.
   ByteSet unchecked_samples(const Volunteer& volunteer) {
     const std::vector<Bookmark> marks = streams_.bookmarks(id_);
     if (marks.empty()) return {};
-    const Round end = session_.is_run_done() ? session_.plan().options.rounds : volunteer.acked();
-    return streams_.look(id_).held.within(marks.front().wanted.within({0, first_byte_of(end, session_.frame_bytes)}));
+    const ByteSpan passed{0, first_byte_of(end_of_flags(volunteer), session_.frame_bytes)};
+    return streams_.look(id_).held.within(marks.front().wanted.within(passed));
   }
   bool has_unchecked_samples(const Volunteer& volunteer) { return !unchecked_samples(volunteer).empty(); }
 

@@ -7,7 +7,9 @@ namespace {
 
 // Nothing if the machine has no sample that the run wants and its log lacks.
 std::optional<Keeping> keeping_by(const ReceiverReport& report, const Plan& plan, Round committed) {
-  const bool has_waiting = report.unlogged.first < plan.options.rounds && has_unlogged_rounds(report, committed);
+  // A run that is done may not have logged the last few rounds, on which no output depends.
+  const bool wants_more = plan.state != RunState::done && report.unlogged.first < plan.options.rounds;
+  const bool has_waiting = wants_more && has_unlogged_rounds(report, committed);
   if (report.kept_bytes > 0 || (has_waiting && !is_logging(plan.state))) return Keeping::surely;
   // With none to log, a machine goes on reporting only until it has compared its samples with the log.
   const bool is_comparing = report.unlogged_bytes == 0 && plan.has_receiver(report.feed);

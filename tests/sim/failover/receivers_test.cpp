@@ -665,7 +665,7 @@ TEST_F(Receiving, AnotherRunsMistakeClosesNoReceiverOfAFeedThatWaits) {
   EXPECT_EQ(count_running("listen "), 1);
 }
 
-// The guest needs 0.4 of a core.
+// The guest needs 0.4 of a core, for a second node that its host has not.
 struct AGuestAfterAWait : Receiving {
   static constexpr Round kRetained = 10 * kRate;
   RunId host = 0;
@@ -682,7 +682,7 @@ struct AGuestAfterAWait : Receiving {
       host = cluster.plan().run;
       RunOptions following;
       following.guest = plan_guest(follower, cluster.plan(), graph);
-      cluster.workload().round_cost = [](NodeId node) { return node == 0 ? 2ms : 0ms; };
+      cluster.workload().round_cost = [](NodeId node) { return node == 1 ? 2ms : 0ms; };
       guest = cluster.submit(follower, following, 60s, "guest").value().run;
     });
     for (SimMachine& each : cluster.machines()) each.computer().kill_all();
@@ -705,7 +705,7 @@ TEST_F(AGuestAfterAWait, KeepsItsInputWhileItGains) {
 
 TEST_F(AGuestAfterAWait, LosesItsInputIfItCannotKeepRealTime) {
   wait_a_minute();
-  cluster.workload().round_cost = [](NodeId node) { return node == 0 ? 20ms : 0ms; };
+  cluster.workload().round_cost = [](NodeId node) { return node == 1 ? 20ms : 0ms; };
   world.run_for(90s);
   EXPECT_THAT(status_of(guest).failure, testing::HasSubstr("fallen out of the retention"));
   EXPECT_GT(status_of(host).logs[kFeed].trimmed + kRetained + 5 * kRate, sampled());

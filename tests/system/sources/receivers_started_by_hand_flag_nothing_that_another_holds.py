@@ -15,7 +15,7 @@ import time
 
 from support.lab import F, FLAG, START, Lab, T, feed_status, need, ok, until, vdif
 
-RATE, MISSED, TOTAL = 100, range(110, 115), 140
+RATE, MISSED, TOTAL = 100, range(110, 115), 200 if "done" in sys.argv else 140
 SAMPLES = b"\x05" * F
 IS_LATE = "late" in sys.argv or "done" in sys.argv
 
@@ -26,6 +26,10 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
                 wire.sendto(vdif(number, RATE, SAMPLES), ("127.0.0.1", port))
             time.sleep(1 / RATE)
 
+    def signal_agents(number):
+        for machine in c.machines:
+            c.sig(machine, number)
+
     def acked():
         return feed_status(c, "dish")["acked"]
 
@@ -33,27 +37,32 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     ok(c("submit", c.graph, "--machines", 5, "--fixed-heads", *["--rounds", TOTAL] * ("done" in sys.argv)))
     for port in (7148, 7149):
         c.start(str(port), [T, "receive", *c.at, "dish", "--station", 1, "--listen", f"127.0.0.1:{port}", "--start",
-                            START, "--sample-rate", RATE * F // 2, "--hold", 10 if IS_LATE else 120])
+                            START, "--sample-rate", RATE * F // 2, "--hold", 10 if IS_LATE else 120, "--json"])
         need(until(lambda: "listening" in (c.root / f"{port}.log").read_text()), "receive did not start")
     send(range(100))
     need(until(lambda: acked() == 100), "nothing is logged")
-    c.sig("7149", signal.SIGSTOP)
-    if "failover" in sys.argv:
-        c.kill(feed_status(c, "dish")["machines"][0])
-    send(range(100, TOTAL))
+    if "done" in sys.argv:  # It takes the packets while nobody can ask for them.
+        signal_agents(signal.SIGSTOP)
+        send(range(100, TOTAL))
+        need(until(lambda: f'"taken":{TOTAL}' in (c.root / "7149.log").read_text(), 60), "it has not heard all")
+        c.sig("7149", signal.SIGSTOP)
+        signal_agents(signal.SIGCONT)
+    else:
+        c.sig("7149", signal.SIGSTOP)
+        if "failover" in sys.argv:
+            c.kill(feed_status(c, "dish")["machines"][0])
+        send(range(100, TOTAL))
     need(until(lambda: acked() >= MISSED[0], 60), "the first receiver's samples are not logged")
     is_flagged = until(lambda: acked() > MISSED[0], 60 if IS_LATE else 4)
     if "done" in sys.argv:
         need(until(lambda: (x := c.status()) and x["state"] == "done", 60), "the run does not end")
-        for machine in c.machines:
-            c.sig(machine, signal.SIGSTOP)
+        signal_agents(signal.SIGSTOP)
         c.sig("7149", signal.SIGCONT)
         assert c.procs["7149"].wait(60) == 0
-        for machine in c.machines:
-            c.sig(machine, signal.SIGCONT)
+        signal_agents(signal.SIGCONT)
         os.environ["TMPDIR"] = str(c.root)
-        assert "--kept" in (c.root / "7149.log").read_text()
-        assert until(lambda: c("read", "--feed", "dish", "--kept").stdout == SAMPLES * TOTAL, 60)
+        assert "--kept" in (said := (c.root / "7149.log").read_text()), said
+        assert is_flagged and until(lambda: c("read", "--feed", "dish", "--kept").stdout == SAMPLES * TOTAL, 60)
         sys.exit(0)
     c.sig("7149", signal.SIGCONT)
     need(until(lambda: acked() == TOTAL, 60), "the feed did not go on")
