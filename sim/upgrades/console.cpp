@@ -4,6 +4,7 @@
 
 #include "client/guest_planner.hpp"
 #include "client/run_wishes.hpp"
+#include "client/sample_probe.hpp"
 #include "core/utc.hpp"
 #include "world/violation.hpp"
 
@@ -49,6 +50,21 @@ SwitchConsole::Run SimSwitchConsole::fetch(const Status& run) {
   return {cluster_.map().runs.at(run.run), graphs.at(run.name)};
 }
 
+std::set<LogId> SimSwitchConsole::have_samples(const Status& run, const std::map<LogId, Round>& rounds) {
+  const Time deadline = now() + std::min(kLongestFailover, time_left());
+  Process& process = computer_.spawn("probe");
+  auto& view =
+      process.emplace<ClusterView>(process.loop(), process.network(), process.store(), RunChoice{run.name, run.run});
+  std::set<LogId> feeds;
+  if (cluster_.world().run_until([&] { return !view.plan().logs.empty(); }, deadline)) {
+    const auto& probe = process.emplace<SampleProbe>(view, rounds);
+    cluster_.world().run_until([&] { return probe.is_done(); }, deadline);
+    feeds = probe.with_samples();
+  }
+  process.kill();
+  return feeds;
+}
+
 RunId SimSwitchConsole::start(const NextRun& next, const RunOptions& options) {
   before_order();
   Status status = answered(cluster_.submit(next.graph, options, time_left(), next.name));
@@ -57,7 +73,8 @@ RunId SimSwitchConsole::start(const NextRun& next, const RunOptions& options) {
 }
 
 RunId SimSwitchConsole::start_recording(const NextRun& next, const RunOptions& old, Round from) {
-  return start(next, RunWishes{}.or_those_of(old, next.graph).applied_to({.from = from}, next.graph));
+  return start(next,
+               RunWishes{}.or_those_of(old, next.graph).applied_to({.rounds = old.rounds, .from = from}, next.graph));
 }
 
 Round SimSwitchConsole::start_guest(const NextRun& next, const RunOptions& old, const std::string& host,
@@ -65,7 +82,7 @@ Round SimSwitchConsole::start_guest(const NextRun& next, const RunOptions& old, 
   const Run recording = fetch(status_of(host));
   Guest guest = plan_guest(next.graph, recording.plan, recording.graph);
   guest.from = round_at(at, recording);
-  start(next, RunWishes{}.or_those_of(old, next.graph).applied_to({.guest = guest}, next.graph));
+  start(next, RunWishes{}.or_those_of(old, next.graph).applied_to({.rounds = old.rounds, .guest = guest}, next.graph));
   return guest.from;
 }
 

@@ -22,12 +22,14 @@ class SimSwitchConsole final : public SwitchConsole {
   void tell(const std::string& line) override;
   Status ask(const Request& request) override;
   Run fetch(const Status& run) override;
+  std::set<LogId> have_samples(const Status& run, const std::map<LogId, Round>& rounds) override;
   RunId start_recording(const NextRun& next, const RunOptions& old, Round from) override;
   Round start_guest(const NextRun& next, const RunOptions& old, const std::string& host,
                     const std::string& at) override;
   void submit_again(const Run& run, const RunOptions& options) override;
   Round round_at(const std::string& time, const Run& recording) override;
   Rounds results_of(const Graph&, Rounds sampled) override { return sampled; }
+  void check_options(const Graph&, const RunOptions&) override {}
   void check_host(const Graph&, const Graph&) override {}
 
   Status status_of(const std::string& name);
@@ -38,6 +40,7 @@ class SimSwitchConsole final : public SwitchConsole {
   RunId start(const NextRun& next, const RunOptions& options);
 
   SimCluster& cluster_;
+  Computer& computer_ = cluster_.world().add_computer("operator");
 };
 
 }  // namespace tidelock::sim

@@ -59,10 +59,17 @@ struct ExportPlan {
 ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
                        std::size_t piece_bytes);
 
-// The same for an archive of only the input, or only the outputs. Each log begins and ends where it does, but none may
-// fall short of the span while the run could add to it.
-ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Span& span, Round floor,
+// The same for an archive of only the input, or only the outputs. Each log begins and ends where it does, from `floor`
+// on. None may fall short of the span while the run could add to it. Nor may it lack a round that was asked for by
+// number, unless that is before `whole_from`.
+ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Span& span, Round floor, Round whole_from,
                      std::size_t piece_bytes);
+
+inline bool is_in_copy(Contents contents, bool is_feed) { return is_feed == (contents == Contents::input); }
+// From there on the log lacks no round.
+Round unbroken_from(const LogLayout& log);
+// Of the logs that such a copy has, the one that goes back furthest. Nothing for an archive that is run again.
+std::optional<LogId> oldest_log(const Plan& run, Contents contents);
 
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece);
 // Both read every byte back, and compare it with the hashes that were taken when it was written.

@@ -240,7 +240,18 @@ ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& 
   return Planner(observation, span, floor).plan(files, piece_bytes);
 }
 
-ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Span& span, Round floor,
+Round unbroken_from(const LogLayout& log) { return log.kept({0, kForever}).missing({0, kForever}).end(); }
+
+std::optional<LogId> oldest_log(const Plan& run, Contents contents) {
+  std::optional<LogId> oldest;
+  for (LogId log = 0; log < run.logs.size() && contents != Contents::everything; ++log) {
+    if (!is_in_copy(contents, run.logs[log].is_feed)) continue;
+    if (!oldest || unbroken_from(run.logs[log]) < unbroken_from(run.logs[*oldest])) oldest = log;
+  }
+  return oldest;
+}
+
+ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Span& span, Round floor, Round whole_from,
                      std::size_t piece_bytes) {
   const Graph& graph = observation.graph();
   ExportPlan plan{.run = observation.plan().run, .asked = span, .contents = contents};
@@ -249,14 +260,16 @@ ExportPlan plan_copy(SavedObservation& observation, Contents contents, const Spa
     throw BadInput(fmt::format("run {} begins at round {}", observation.plan().name, begins));
   std::map<LogId, Rounds> wanted;
   for (LogId log = 0; log < graph.log_count(); ++log) {
-    if (graph.is_feed(log) != (contents == Contents::input)) continue;
+    if (!is_in_copy(contents, graph.is_feed(log))) continue;
     const Round end = observation.end(log, span.end);
     const LogLayout& layout = observation.plan().logs[log];
     if (span.end != kForever && end < span.end &&
         (graph.is_feed(log) ? observation.plan().under_way() : !observation.plan().ended()))
       throw BadInput(
           fmt::format("{} goes only up to round {} yet; give --to {}, or leave it out", layout.title(), end, end));
-    wanted[log] = {std::min(end, span.from.value_or(std::max({begins, floor, layout.trimmed}))), end};
+    Round first = span.from.value_or(std::max({begins, floor, unbroken_from(layout)}));
+    if (!layout.keeps({first, end})) first = std::max(first, std::min(whole_from, unbroken_from(layout)));
+    wanted[log] = {std::min(end, first), end};
     if (!wanted[log].empty() && !layout.keeps(wanted[log]))
       throw BadInput(fmt::format("{} starts at round {}: earlier rounds were trimmed", layout.title(), layout.trimmed));
     plan.end = std::max(plan.end, end);

@@ -396,7 +396,8 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
       present != plan.pins.end() && !present->second.owner &&
       (present->second.span == request_.span.within({0, kForever}) || (present->second.leased && request_.leased));
   if ((is_there && present->second.input != Pin::Input::let_go) || carried_out_) return await_disks(plan, map);
-  if (const Plan* host = plan.options.guest && !request_.leased ? next.find(plan.options.guest->host) : nullptr) {
+  const bool needs_input = plan.options.guest && !request_.leased && !request_.log;
+  if (const Plan* host = needs_input ? next.find(plan.options.guest->host) : nullptr) {
     if (std::string reason = why_input_is_gone(*plan.options.guest, *host, request_.span); !reason.empty())
       return refused_if(std::move(reason));
   }

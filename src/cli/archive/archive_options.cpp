@@ -228,7 +228,7 @@ OpenArchive::OpenArchive(const ArchiveOptions& options, Unvouched unvouched)
               "and replay that run with a --graph"
             : "the archive has only outputs, so nothing can be run again; `tidelock read --archive` gives them");
   }
-  const auto [from, to] = resolve(options.span);
+  const auto [from, to] = options.span.resolve_with_results(schedule_of(archive.manifest()), loaded.graph);
   start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];
   span = {from.value_or(first_round(manifest, loaded.graph, start)), to.value_or(manifest.rounds)};
   if (span.end > manifest.rounds) throw BadInput(fmt::format("the archive goes only up to round {}", manifest.rounds));

@@ -109,7 +109,7 @@ Status import_recording(ArchiveOptions options, const std::vector<std::string>& 
   for (LogId feed = 0; feed < feeds.size(); ++feed) {
     const NodeId node = graph.log(feed).node;
     replay.cuts[shape.part[node]] = feeds[feed].empty() ? first : feeds[feed].first;
-    replay.ends[node] = std::max(first, feeds[feed].end);
+    replay.ends[node] = feeds[feed].empty() ? first : feeds[feed].end;
   }
   ClientSession& session = get_session();
   const Ticker folder_watch(session.loop(), 1s, [&] { session.check_folder_is_served(); });

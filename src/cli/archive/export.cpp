@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/left_out.hpp"
 #include "archive/piece_dealer.hpp"
 #include "cli/archive/archive_options.hpp"
 #include "cli/archive/export_follower.hpp"
@@ -44,6 +45,7 @@ struct Options {
   std::string then;
   unsigned workers = 2;
   std::size_t piece_mib = kPieceBytes / kMiB;
+  Round whole_from = 0;  // Of a follower; see plan_copy().
 };
 
 // `--to` ends the span, as in every command, and may also name the folder. Whatever begins like a number is meant for a
@@ -88,7 +90,7 @@ class Export {
   }
 
   int run() {
-    const auto [from, end] = options_.span.resolve(observation_->plan(), observation_->graph());
+    const auto [from, end] = options_.span.resolve_with_results(observation_->plan(), observation_->graph());
     const Span span{from, end.value_or(kForever)};
     if (!notes_.plan()) make_plan(span);
     if (plan().run != observation_->plan().run || plan().asked != span || plan().contents != contents_) {
@@ -97,7 +99,7 @@ class Export {
                      "finish it, or choose a new folder");
     }
     check_history(observation_->plan());
-    if (span == Span{}) left_out_ = is_whole() ? what_is_left_out() : pins_left_out(first_of_every_log());
+    if (span == Span{}) left_out_ = what_is_left_out();
     left_out_ += contents_ == Contents::outputs ? "not in it: the input, without which it cannot be audited\n"
                                                 : feeds_left_out();
     pieces_ = plan().pieces();
@@ -118,6 +120,14 @@ class Export {
     return first;
   }
 
+  Round first_of_any_log() const {
+    Round first = plan().end;
+    for (const Series& log : plan().logs) first = std::min(first, log.rounds().empty() ? first : log.first);
+    return first;
+  }
+  bool needs_host() const { return observation_->plan().options.guest && contents_ != Contents::outputs; }
+  std::optional<LogId> log_to_pin() const { return oldest_log(observation_->plan(), contents_); }
+
   bool may_order() const { return is_served_ && access_.key.may_write(); }
 
   // This process holds the signing key, and whoever has broken into a cluster chooses the code of its runs.
@@ -128,16 +138,17 @@ class Export {
 
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
-    if (may_order() && observation_->plan().options.guest) {
+    if (may_order() && needs_host()) {
       session_.of_host().await_observation();
       host_pin_ = LeasedPin::from(session_.of_host(), std::nullopt, span.end);
     }
-    if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
+    if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end, log_to_pin());
     const bool trims = observation_->plan().options.retain != kForever && !observation_->plan().ended();
     const std::size_t piece_bytes = options_.piece_mib * kMiB;
     ExportPlan plan =
         is_whole() ? plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, piece_bytes)
-                   : plan_copy(*observation_, contents_, span, pin_ ? pin_->span().first : 0, piece_bytes);
+                   : plan_copy(*observation_, contents_, span, pin_ ? pin_->span().first : 0, options_.whole_from,
+                               piece_bytes);
     if (is_whole() && (!may_run_again() || is_large(plan.logs))) plan.stride = observation_->plan().stride;
     plan.history = observation_->plan();
     plan.history.peaks = {};
@@ -166,7 +177,7 @@ class Export {
   }
 
   void check_history(const Plan& now) const {
-    if (now.options.guest) check_host(now);
+    if (needs_host()) check_host(now);
     const std::vector<Round> ends = common_input(plan().history, now);
     for (LogId feed = 0; feed < ends.size(); ++feed) {
       if (ends[feed] >= plan().logs.at(feed).rounds().end) continue;
@@ -186,11 +197,12 @@ class Export {
   // The first pin also holds what the run has yet to make.
   void pin_what_is_left(Round first) {
     if (!may_order()) return;
-    if (observation_->plan().options.guest) pin_host(first);
-    first = std::max(first, first_of_every_log());
+    if (needs_host()) pin_host(first);
+    if (is_whole()) first = std::max(first, first_of_every_log());
     const Rounds left{pin_ ? pin_->span().first : first, plan().end};
     try {
-      if (!left.empty() && (!pin_ || pin_->span() != left)) pin_ = std::make_unique<LeasedPin>(session_, left);
+      if (!left.empty() && (!pin_ || pin_->span() != left))
+        pin_ = std::make_unique<LeasedPin>(session_, left, log_to_pin());
     } catch (const BadInput&) {  // It was trimmed while nobody was exporting. Reading will say what is missing.
     }
   }
@@ -262,17 +274,18 @@ class Export {
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =
         plan().stride != 0 || !may_run_again() ? std::nullopt : std::optional(run_again(archive));
-    notes_.discard();
+    // While the notes are there, a follower takes the span for unfinished, and checks it again.
+    if (!options_.follow || !verdict || verdict->is_identical()) notes_.discard();
     if (verdict && verdict->is_different()) {
-      throw Failure(
+      throw FailedCheck(
           fmt::format("the archive is written, but running it again gives other bytes: {}; see `tidelock "
                       "verify-stage`",
                       verdict->reason()));
     }
     if (verdict && !verdict->is_identical())
-      throw Failure("the archive is written, but running it again " + verdict->headline());
+      throw FailedCheck("the archive is written, but running it again " + verdict->headline());
     fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name,
-               is_whole() ? first_round(archive.manifest(), graph, plan().start()) : first_of_every_log(), plan().end,
+               is_whole() ? first_round(archive.manifest(), graph, plan().start()) : first_of_any_log(), plan().end,
                options_.folder);
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
@@ -323,48 +336,11 @@ class Export {
                        fmt::join(names, ", "));
   }
 
-  std::string pins_left_out(Round first) const {
-    std::string text;
-    for (const auto& [name, pin] : observation_->plan().pins) {
-      if (pin.leased || pin.span.first >= first) continue;
-      text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,
-                          std::min(pin.span.end, plan().end));
-    }
-    return text;
-  }
-
-  // Whoever asks for a whole run may be about to delete it.
   std::string what_is_left_out() const {
-    const Plan& run = observation_->plan();
-    Round first = first_round(observation_->graph(), plan().start());
-    for (LogId log = observation_->graph().log_of_output(0); log < plan().logs.size(); ++log)
-      first = std::max(first, plan().logs[log].first);
-    std::string text;
-    Round from = first;
-    Round input = 0;
-    for (LogId log = 0; log < run.logs.size(); ++log) {
-      const Round trimmed = run.logs[log].trimmed;
-      if (run.logs[log].is_feed) {
-        input = std::max(input, trimmed);
-      } else if (trimmed < plan().logs[log].first) {
-        from = std::min(from, trimmed);
-      }
-    }
-    if (from < first) {
-      text += fmt::format("not in it: rounds {} up to {}, for want of their {}; `tidelock read` gives them\n", from,
-                          first, input > from ? "input" : "checkpoint");
-    }
-    text += pins_left_out(first);
-    for (LogId log = 0; run.ended() && observation_->graph().is_feed(log); ++log) {
-      const Round end = plan().logs[log].end;
-      try {
-        if (observation_->end(log, end + 1) <= end) continue;
-      } catch (const Failure&) {  // It may have more.
-      }
-      return text + fmt::format("not in it: any input beyond the outputs, such as that of {} from round {} on; {}\n",
-                                run.logs[log].title(), end, "`tidelock read --feed` gives it");
-    }
-    return text;
+    std::vector<Rounds> archived;
+    for (const Series& log : plan().logs) archived.push_back(log.rounds());
+    return left_out_before(observation_->plan(), contents_, archived) +
+           (is_whole() ? left_out_after(*observation_, contents_, archived) : "");
   }
 
   // If it differs, the manifest on disk knows nothing of what this added.
@@ -405,10 +381,12 @@ class Export {
 };
 
 void export_each_span(const Options& options) {
-  const auto write = [&](const ClusterLocation& cluster, const std::filesystem::path& folder, Rounds span) {
+  const auto write = [&](const ClusterLocation& cluster, const std::filesystem::path& folder, Rounds span,
+                         Round whole_from) {
     Options own = options;
     own.cluster.run = cluster.run;
     own.folder = folder;
+    own.whole_from = whole_from;
     own.span = {std::to_string(span.first), std::to_string(span.end)};
     Export(own).run();
   };

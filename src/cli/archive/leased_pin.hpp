@@ -12,11 +12,13 @@ class LeasedPin {
  public:
   // Throws BadInput if some have been trimmed. If the cluster is too sick to answer, it keeps asking, and lets the
   // caller go on: what can be read then may be all that is left.
-  LeasedPin(ClientSession& session, Rounds span)
+  // With a `log`, only that one must have the span. The others keep what they have of it.
+  LeasedPin(ClientSession& session, Rounds span, std::optional<LogId> log = std::nullopt)
       : session_(session),
         request_{.verb = Verb::pin,
                  .run = session.view().plan().run,
                  .name = fmt::format("export-{:08x}", session.loop().random() >> 32),
+                 .log = log,
                  .span = span,
                  .leased = true} {
     try {
@@ -37,12 +39,24 @@ class LeasedPin {
     request_.span = session.view().plan().pins.at(request_.name).span;
   }
 
-  // Without `first`, from wherever trimming has got to.
-  static std::unique_ptr<LeasedPin> from(ClientSession& session, std::optional<Round> first, Round end) {
-    Round trimmed = 0;
-    for (const LogStatus& log : session.run_status().logs) trimmed = std::max(trimmed, log.trimmed);
-    if (first.value_or(trimmed) >= end) return nullptr;
-    auto pin = std::make_unique<LeasedPin>(session, Rounds{first.value_or(0), end});
+  // Without `first`, from wherever trimming has got to. Nothing if that is beyond the end.
+  static std::unique_ptr<LeasedPin> from(ClientSession& session, std::optional<Round> first, Round end,
+                                         std::optional<LogId> log = std::nullopt) {
+    const auto is_empty = [&] {
+      const Status status = session.run_status();
+      Round trimmed = 0;
+      for (LogId id = 0; id < status.logs.size(); ++id)
+        trimmed = std::max(trimmed, log.value_or(id) == id ? status.logs[id].trimmed : 0);
+      return first.value_or(trimmed) >= end;
+    };
+    if (is_empty()) return nullptr;
+    std::unique_ptr<LeasedPin> pin;
+    try {
+      pin = std::make_unique<LeasedPin>(session, Rounds{first.value_or(0), end}, log);
+    } catch (const BadInput&) {
+      if (is_empty()) return nullptr;  // A trim has overtaken the request.
+      throw;
+    }
     if (first && pin->span().first > *first)
       throw BadInput(fmt::format("the run starts at round {}: earlier rounds were trimmed", pin->span().first));
     return pin;

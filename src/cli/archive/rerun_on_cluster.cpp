@@ -149,7 +149,7 @@ class Rerunner {
     session.await_observation();
     graph_ = original_.graph = session.graph();
     source_ = session.view().plan().run;
-    const auto [from, to] = options.span.resolve(session.view().plan(), graph_);
+    const auto [from, to] = options.span.resolve_with_results(session.view().plan(), graph_);
     wish_ = {audit, from, to, options.at_once};
     wish_.to_end_of_input = options.to_end_of_input;
     bool fits = true;

@@ -112,11 +112,6 @@ void withdraw(ClientSession& session, RunId run, Duration timeout) {
 
 }  // namespace
 
-Rounds results_of(const Graph& graph, Rounds sampled) {
-  for (const Instrument* instrument : Instrument::all()) sampled = instrument->output_rounds(graph, sampled);
-  return sampled;
-}
-
 void GuestFlags::add_to(CLI::App& app) {
   auto* feeds_of = app.add_option("--feeds-of", host, "Follow that run's feeds of the same names, and its schedule")
                        ->type_name("RUN")

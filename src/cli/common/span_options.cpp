@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cli/common/guest_flags.hpp"
 #include "cli/common/leap_seconds.hpp"
 #include "core/utc.hpp"
 
@@ -29,6 +30,11 @@ Timeline timeline_of(const Plan& plan, const Graph& graph) {
 
 }  // namespace
 
+Rounds results_of(const Graph& graph, Rounds sampled) {
+  for (const Instrument* instrument : Instrument::all()) sampled = instrument->output_rounds(graph, sampled);
+  return sampled;
+}
+
 Round parse_round(const std::string& text, const Plan& plan, const Graph& graph, bool round_up) {
   Round round = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), round);
@@ -43,6 +49,13 @@ Round parse_round(const std::string& text, const Plan& plan, const Graph& graph,
   const double elapsed_s = timeline.is_sampled ? LeapSeconds::elapsed()(timeline.origin / 1s, utc_s) : utc_s;
   const double rounds = std::min(elapsed_s * timeline.rate, 1e18);
   return static_cast<Round>(round_up ? std::ceil(rounds - kRoundingError) : rounds + kRoundingError);
+}
+
+std::pair<std::optional<Round>, std::optional<Round>> SpanOptions::resolve_with_results(const Plan& plan,
+                                                                                        const Graph& graph) const {
+  auto [first, end] = resolve(plan, graph);
+  if (end && *end > first.value_or(0) && read_utc(to)) end = std::max(*end, results_of(graph, {0, *end}).end);
+  return {first, end};
 }
 
 }  // namespace tidelock::cli

@@ -28,6 +28,9 @@ struct SpanOptions {
     };
     return {parse(from, false), parse(to, true)};
   }
+  // The same, but a span that ends at a time goes on until the outputs have the results of what was sampled in it.
+  std::pair<std::optional<Round>, std::optional<Round>> resolve_with_results(const Plan& plan,
+                                                                             const Graph& graph) const;
 };
 
 }  // namespace tidelock::cli

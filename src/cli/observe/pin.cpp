@@ -35,7 +35,7 @@ int pin(const Options& options) {
   const Status before = session.ask({});  // It refuses a run that there is not.
   if (before.state == RunState::starting && !before.cannot_go_on.empty()) throw BadInput(kCannotStart);
   session.await_observation();
-  const auto [from, to] = options.span.resolve(session.view().plan(), session.graph());
+  const auto [from, to] = options.span.resolve_with_results(session.view().plan(), session.graph());
   const Rounds span{from.value_or(0), to.value_or(0)};
   const std::string name =
       name_of_run(options.name.empty() ? fmt::format("{}-{}", span.first, span.end) : options.name, {});

@@ -8,6 +8,7 @@
 #include "cli/common/run_flags.hpp"
 #include "cli/common/submission.hpp"
 #include "cli/common/succession.hpp"
+#include "client/sample_probe.hpp"
 #include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
 
@@ -39,8 +40,16 @@ class Console final : public SwitchConsole {
     return {session_.view().plan(), session_.graph()};
   }
 
+  std::set<LogId> have_samples(const Status& run, const std::map<LogId, Round>& rounds) override {
+    session_.view().choose({run.name, run.run});
+    if (!session_.run_until([&] { return !session_.view().plan().logs.empty(); }, kLongestFailover)) return {};
+    const SampleProbe probe(session_.view(), rounds);
+    session_.run_until([&] { return probe.is_done(); }, kLongestFailover);
+    return probe.with_samples();
+  }
+
   RunId start_recording(const NextRun& next, const RunOptions& old, Round from) override {
-    const RunFlags flags{.options = {.from = from}, .wishes = {.retain = options_.retain}};
+    const RunFlags flags{.options = {.rounds = old.rounds, .from = from}, .wishes = {.retain = options_.retain}};
     return submit_and_await(session_, next.graph, next.name, flags.resolve(next.graph, old), patience_).run;
   }
 
@@ -48,7 +57,7 @@ class Console final : public SwitchConsole {
                     const std::string& at) override {
     Graph graph = next.graph;
     const GuestFlags guest{.host = host, .span = {.from = at}, .after = next.old};
-    const RunOptions options = RunFlags{}.resolve(
+    const RunOptions options = RunFlags{.options = {.rounds = old.rounds}}.resolve(
         graph, old, [&](RunOptions& run) { guest.resolve(options_.cluster, graph, next.name, run); });
     RunFlags{.wishes = {.retain = options.retain}}.warn(graph, options);
     guest.submit(options_.cluster, session_, graph, next.name, options, patience_);
@@ -65,6 +74,11 @@ class Console final : public SwitchConsole {
     return parse_round(time, recording.plan, recording.graph, true);
   }
   Rounds results_of(const Graph& graph, Rounds sampled) override { return cli::results_of(graph, sampled); }
+  void check_options(const Graph& graph, const RunOptions& options) override {
+    RunFlags{.options = {.rounds = options.rounds}}.resolve(graph, options, [&](RunOptions& run) {
+      if (options.guest) run.sources.clear();  // Most are its host's.
+    });
+  }
   void check_host(const Graph& guest, const Graph& recording) override {
     for (const Instrument* instrument : Instrument::all()) instrument->check_host(guest, recording);
   }
@@ -124,10 +138,10 @@ Action define(CLI::App& app) {
   // during a slow failover, and the old runs would then lack their last rounds for nothing. Turn it on when status
   // names it. See journal/observatory/going-over-to-the-next-run.md.
   app.add_flag("--give-up", options->gives_up, "If a feed waits, stop the old runs where they are");
-  app.add_option("--wait", options->wait_s, "How many seconds to allow for each step")->capture_default_str();
+  app.add_option("--wait", options->wait_s, "How many seconds a step may get no further")->capture_default_str();
   app.footer(
-      "It starts the next recording and its guests, which keep the old ones' options and orders, and only then ends\n"
-      "those. If it is interrupted, both go on, and the same command finishes it.");
+      "It starts the next recording and its guests, which keep the old ones' options, end, pins and orders, and only\n"
+      "then ends those. If it is interrupted, both go on, and the same command finishes it.");
   return [options] { return run(*options); };
 }
 

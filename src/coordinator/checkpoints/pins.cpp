@@ -13,6 +13,11 @@ const LogLayout* first_to_lack(const Plan& plan, Rounds rounds, bool only_feeds)
   return found == plan.logs.end() ? nullptr : &*found;
 }
 
+const LogLayout* log_that_lacks(const Request& request, const Plan& plan, Rounds span) {
+  if (!request.log) return first_to_lack(plan, span, false);
+  return plan.logs[*request.log].keeps(span) ? nullptr : &plan.logs[*request.log];
+}
+
 std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const Plan& plan) {
   const std::optional<Round> cut = kept.before(span.first);
   return cut && first_to_lack(plan, {*cut, span.end}, true) == nullptr ? cut : std::nullopt;
@@ -26,10 +31,14 @@ std::ptrdiff_t own_pins(const Plan& plan) {
 
 std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallback, Position position, Plan& plan) {
   Rounds span = request.span.within({0, kForever});
-  // An export that wants all there is cannot know how far trimming will have got when its request arrives.
-  if (request.leased && span.first == 0 && first_to_lack(plan, span, false) != nullptr)
-    span = span.within({std::ranges::max(plan.logs, {}, &LogLayout::trimmed).trimmed, kForever});
   if (request.name.empty() || span.empty()) return "a pin needs a name, and at least one round";
+  if (request.log >= plan.logs.size()) return "the run has no such log";
+  // An export that wants all there is cannot know how far trimming will have got when its request arrives.
+  if (request.leased && span.first == 0 && log_that_lacks(request, plan, span) != nullptr) {
+    const Round trimmed = request.log ? plan.logs[*request.log].kept({0, kForever}).runs().back().first
+                                      : std::ranges::max(plan.logs, {}, &LogLayout::trimmed).trimmed;
+    if (trimmed < span.end) span.first = trimmed;
+  }
   if (plan.pins.contains(request.name)) {
     Pin& present = plan.pins.at(request.name);
     if (present.owner)
@@ -42,7 +51,7 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallb
     return fmt::format("run {} already has a pin named {}, on other rounds", plan.name, request.name);
   }
   if (own_pins(plan) >= kMostPins) return fmt::format("a run has at most {} pins", kMostPins);
-  if (const LogLayout* log = first_to_lack(plan, span, false))
+  if (const LogLayout* log = log_that_lacks(request, plan, span))
     return fmt::format("{} starts at round {}: earlier rounds were trimmed", log->title(), log->trimmed);
 
   // Input without its checkpoint is still worth keeping.
