@@ -285,17 +285,16 @@ UPGRADES_BUGS = {
     "end a pause without the new wire": (
         "client/resumption.cpp", "next.wire_version = wire_version_;", ""),
     "stop the old guest at once": (
-        "client/switch.cpp", "if (is_waiting_ || old.plan.failed()", "if (true || old.plan.failed()"),
+        "client/switch.cpp", "if (is_giving_up() || old.plan.failed()", "if (true || old.plan.failed()"),
     "stop the old recording while an antenna lags": (
-        "client/switch.cpp", " || std::ranges::any_of(old.logs, lags)", ""),
+        "client/seam.cpp", "if (feed.is_given_up || log.committed >=", "if (true || log.committed >="),
     "take a slow failover for a feed that waits": (
-        "client/switch.cpp", "order_.gives_up && recording_ && has_waiting_feed()",
-        "recording_ && has_waiting_feed()"),
+        "client/switch.cpp", "if (order_.gives_up && recording_) given_up_", "if (recording_) given_up_"),
     "go over before the next recording can have the samples": (
-        "client/switch.cpp", "return logged(status(host_)) + lead_ + (is_waiting_ && all_wait_ ? 0 : rounds_of(kSecondsToListen));",
-        "return logged(status(host_)) - rounds_of(1);"),
+        "client/switch.cpp", "return logged(status(host_)) + (recording_ ? lead_ : 0) + margin;",
+        "return logged(status(host_)) + margin * 0 - rounds_of(1);"),
     "samples from after the switch wait for the old recording": (
-        "client/switch.cpp", "if (!is_waiting_) set_last_round();", ""),
+        "client/switch.cpp", "if (!is_giving_up()) set_last_round();", ""),
     "a next run has the default retention": (
         "client/run_wishes.hpp", "retain.value_or(run.retain),", "retain,"),
 }

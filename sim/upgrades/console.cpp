@@ -34,6 +34,7 @@ void SimSwitchConsole::tell(const std::string& line) {
 }
 
 Status SimSwitchConsole::ask(const Request& request) {
+  before_request(request);
   if (!request.only_reads()) before_order();
   return answered(cluster_.ask(request, time_left()));
 }

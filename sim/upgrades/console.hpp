@@ -16,6 +16,7 @@ class SimSwitchConsole final : public SwitchConsole {
   std::string printed_time;
   Time dies_at = kNever;  // It then throws Killed.
   Task before_order = [] {};
+  std::function<void(const Request&)> before_request = [](const Request&) {};
 
   Time now() override { return cluster_.world().now(); }
   void wait(Duration time) override;

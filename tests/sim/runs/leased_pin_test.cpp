@@ -20,5 +20,14 @@ TEST_F(LeasedPins, FromRound0BeginWhereverTrimmingHasGotTo) {
   EXPECT_TRUE(log(kFeed).keeps({span.first, span.first + 1}));
 }
 
+// Bug: 4214
+TEST_F(LeasedPins, ThatATrimHasOvertakenAreRefusedForThat) {
+  start(3, {.clock = {.rate = 500}, .synthetic = 1, .retain = 200});
+  ASSERT_TRUE(world.run_until([&] { return log(kFeed).trimmed > 10; }, world.now() + 20s));
+  const Request request{
+      .verb = Verb::pin, .run = cluster.plan().run, .name = "export", .span = {0, 10}, .leased = true};
+  EXPECT_THAT([&] { cluster.ask(request, 5s); }, testing::ThrowsMessage<BadInput>(testing::HasSubstr("were trimmed")));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

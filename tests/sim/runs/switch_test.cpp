@@ -169,5 +169,17 @@ TEST_F(Switching, AGuestThatDoesNotFitIsRefusedBeforeAnythingStarts) {
   EXPECT_EQ(runs(), 2U);
 }
 
+// Bug: 4307
+TEST_F(Switching, AnotherRunMayBeDeletedMeanwhile) {
+  const RunId other = cluster.submit(guest("other"), {}).value().run;
+  command.before_request = [&, is_there = true](const Request& request) mutable {
+    if (request.run != other || !std::exchange(is_there, false)) return;
+    ASSERT_TRUE(cluster.ask({Verb::stop, other}, 30s));
+    ASSERT_TRUE(cluster.ask({Verb::remove, other}, 30s));
+  };
+  go_over_to("ab");
+  EXPECT_FALSE(goes_on("sky"));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

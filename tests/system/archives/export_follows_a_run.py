@@ -2,13 +2,17 @@
 """docs/archive.md, `export --follow`. A run trims while its exporter's command fails, and while the exporter is dead.
 Its spans still join up to all of the run, a recording's also by `import`, and nothing is held afterwards.
 
-It exports a guest; or in the case `outputs` only that guest's outputs, and in the case `recording` its host."""
-# Cases: outputs, recording
+It exports a guest; or in the case `outputs` only that guest's outputs, and in the case `recording` its host.
+
+In the other cases the logs are uneven. `trimmed`: the host has trimmed the input of outputs that are all there.
+`short`: one feed has ended before the other's retention begins. `behind`: input goes further than the outputs."""
+# Bug: 4200, 4202, 4203
+# Cases: outputs, recording, trimmed, short, behind
 import sys
 from pathlib import Path
 
 from support.lab import T, status, tl, until
-from support.lab.guests import GuestLab, frames, two_paths
+from support.lab.guests import FRAME, GuestLab, frames, two_paths
 
 CASE = sys.argv[1] if sys.argv[1:] else "guest"
 RUN = "sky" if CASE == "recording" else "core"
@@ -28,8 +32,58 @@ def said() -> str:
     return (c.root / "follower.log").read_text()
 
 
+def export_both_ways(run: str, *options: str) -> list[list[Path]]:
+    c.must("export", c.root / "whole", "--run", run, *options)
+    c.must("export", c.root / "spans", "--run", run, *options, "--follow", "--every", 500, timeout=180)
+    return [[c.root / "whole"], sorted((c.root / "spans").iterdir())]
+
+
+def read_all(archives: list[Path], *log: str) -> bytes:
+    return b"".join(tl("read", "--archive", each, *log).stdout for each in archives)
+
+
+def outlast_the_input() -> None:
+    c.record("--retain", 1000)
+    c.follow("core")
+    c.trim_past(1000, "core")
+    c.must("stop", "--run", "core")
+    saved = c.must("read", "--run", "core", "out", "--follow")
+    for archives in export_both_ways("core", "--only-outputs"):
+        assert read_all(archives, "out") == saved
+    c.must("export", c.root / "named", "--run", "core", "--only-outputs", "--from", 0)
+
+
+def leave_a_feed_short() -> None:
+    c.must("submit", c.file("sky", f'defaults = {{ frame = {FRAME} }}\n'
+           'node = [{ name = "dish", stage = "input" }, { name = "short", stage = "input" }]\n'), "--retain", 1000)
+    c.must("feed", "--run", "sky", "short", input=frames(0, 600))
+    c.trim_past(1600)
+    c.must("stop", "--run", "sky")
+    for number, archives in enumerate(export_both_ways("sky")):
+        assert read_all(archives, "--feed", "short") == frames(0, 600)
+        dish = read_all(archives, "--feed", "dish")
+        assert dish.endswith(c.must("read", "--run", "sky", "--feed", "dish", "--from", c.fed - 1000))
+        c.must("import", *archives, "--name", f"back{number}")
+        assert c.must("read", "--run", f"back{number}", "--feed", "short") == frames(0, 600)
+
+
+def leave_the_graph_behind() -> None:
+    graph = two_paths(64).replace('node = [', 'node = [{ name = "late", stage = "input" }, ')
+    c.must("submit", c.file("sky", graph.replace("link = [", 'link = [{ from = "late", to = "sum" }, ')))
+    c.feed_to(900)
+    c.must("feed", "--run", "sky", "late", input=frames(0, 300))
+    c.must("read", "--run", "sky", "out", "--follow", "--to", 300)
+    c.must("stop", "--run", "sky")
+    done = c("export", c.root / "spans", "--run", "sky", "--follow", "--every", 200, timeout=180)
+    assert done.returncode == 0 and b"not in it: any input beyond the outputs" in done.stderr, done
+
+
+UNEVEN = {"trimmed": outlast_the_input, "short": leave_a_feed_short, "behind": leave_the_graph_behind}
+
 with GuestLab() as c:
     c.cluster(3)
+    if CASE in UNEVEN:
+        sys.exit(UNEVEN[CASE]())
     c.record("--machines", 3, "--retain", 1000, "--checkpoint-every", 100)
     c.follow("core", "--retain", 1000)
     c.follow("twin")
