@@ -28,6 +28,16 @@ Only `--give-up` allows that now, and status prints it. Otherwise the command wa
 
 The old recording was stopped once its longest feed had reached the time. An antenna that lagged, and that no guest read, then lacked its last samples. Every feed that the cluster supplies must now get there, unless it is silent.
 
+## Proving the handover
+
+Trials then found that the command still excused too much: a feed with no source in the next graph, and any antenna that had dropped out for a second. `src/client/seam.hpp` now has one rule for each feed, which is asked before the guests start and again before the stop.
+The old recording must have it up to the seam, and the next must have logged a sample beyond. An antenna is excused only while it is silent, and has given the old recording no sample since the command began.
+
+The evidence is a frame that has been read. Subtracting status's count of flags from its count of rounds looked cheaper, but any member of a log reports the rounds and only the head the flags, so a dead antenna would seem to have samples now and then.
+It costs about three frames of each feed, and one in each look for a feed that has only flags.
+
+Every wait ends once nothing has moved for `--wait`. Until the time of the switch has come, the clock counts as movement, since the digitisers may be off.
+
 ## In the simulator
 
 The command is a blocking client, and as a state machine it would be twice as long. So it is written against a console (`client/switch`), whose calls run the simulated world until they are answered, or until the command is killed.
@@ -36,4 +46,4 @@ The command is a blocking client, and as a state machine it would be twice as lo
 ## What is not done
 
 Of its twelve planted bugs, eight have been seen caught. "An agent of the old release serves" was missed in 75 seeds, and "take a slow failover for a feed that waits" in 15. The two in headers have no record.
-If some feeds wait and others do not, the samples that waited stay with the old run's receivers until its end is shown.
+An old guest that passes the seam before it has been told its end has those integrations too. That takes an interruption, or a next guest that needs over ten seconds to start.

@@ -126,6 +126,26 @@ TEST_F(Switching, GivingUpIsRefusedForALaterTime) {
   EXPECT_TRUE(goes_on("sky"));
 }
 
+// Two of the three machines of one feed's log stay off. Its standby has the samples.
+TEST_F(Switching, GivingUpOneFeedLosesNothingOfEither) {
+  constexpr LogId kWaiting = 1;
+  const RunId old = command.status_of("sky").run;
+  for (SimMachine* each : {&member(kWaiting, 0), &member(kWaiting, 1)}) each->computer().kill_all();
+  world.run_for(20s);
+  const Status before = command.status_of("sky");
+  ASSERT_TRUE(before.logs[0].open);
+  ASSERT_FALSE(before.logs[kWaiting].open);
+
+  switch_runs(command, {.next = {{"sky", "sky2", recording("sky2", "ab")}}, .at = "now", .gives_up = true});
+  world.run_for(20s);
+  const Round seam = command.round_at(command.printed_time, command.fetch(before));
+  EXPECT_GE(command.ask({.run = old}).logs[0].committed, seam);
+  const Round first = before.logs[kWaiting].committed + kRate;
+  const std::string waited = read(kWaiting, {first, seam});
+  EXPECT_EQ(waited.size(), (seam - first) * kFrameBytes);
+  EXPECT_EQ(waited.find('\x80'), std::string::npos);
+}
+
 // Bug: 4211
 TEST_F(Switching, APinOnRoundsToComeGoesToTheNextRun) {
   const RunId old = command.status_of("sky").run;
