@@ -63,8 +63,8 @@ class Switch {
     if (recording_) start_recording();
     for (const Pair& guest : guests_) start_guest(guest);
     for (const Pair& guest : guests_) end_guest(guest);
-    if (recording_) end_recording();
     make_next_guest_the_latest();
+    if (recording_) end_recording();
   }
 
  private:
