@@ -2,8 +2,6 @@
 
 **Kind.** The switch could never be finished, and two recordings were left logging. Found by a trial.
 
-**Cause.** The old guest's start was taken from its own graph, which has none.
+**Cause and fix.** Those of [2904](2904-switch-refuses-a-guest-with-no-start.md), which had been found separately.
 
-**Fix.** It is taken from what the guest noted of its host. That had been mended before this report was taken up.
-
-**Test.** None in this repository has the command's side of it. The trial's own script now holds.
+**Test.** `guest_with_no_start_follows_one_of_another_recording.py`.

@@ -55,12 +55,14 @@ class Switch {
   void run() {
     if (order_.gives_up && recording_) given_up_ = waiting_feeds();
     choose_time();
+    if (const std::string reason = why_too_late(); !reason.empty()) throw BadInput(reason);
     if (recording_) plan_next(*recording_);
     for (Pair& guest : guests_) plan_next(guest);
     console_.tell(fmt::format("it goes over at {0}; if this is interrupted, give it again with --at {0}", at_));
 
     if (!is_giving_up()) await_time();
     if (recording_) start_recording();
+    if (const std::string reason = why_too_late(); !reason.empty()) throw Failure("nothing has ended, since " + reason);
     for (const Pair& guest : guests_) start_guest(guest);
     for (const Pair& guest : guests_) end_guest(guest);
     make_next_guest_the_latest();
@@ -229,6 +231,17 @@ class Switch {
     console_.check_host(guest, graph);
   }
 
+  // Both guests would have those integrations. Once a next guest has begun, the time can no longer be changed.
+  std::string why_too_late() {
+    if (is_giving_up() || has_a_guest_begun()) return {};
+    for (const Pair& guest : guests_) {
+      if (status(guest.old.run).progress() <= end_of(guest)) continue;
+      return fmt::format("run {} has results beyond that time; give --at {} or later, or now", guest.old.name,
+                         first_second_from(round_for_now()));
+    }
+    return {};
+  }
+
   // The next run ends with the same input as the old one would have. An end at or before the seam was only the old
   // one's own.
   void plan_next(Pair& pair) {
@@ -237,11 +250,6 @@ class Switch {
     if (pair.begun) {
       pair.carried.rounds = pair.begun->options.rounds;
       return;
-    }
-    const bool has_begun = has_a_guest_begun() || (recording_ && recording_->begun);
-    if (is_guest && !is_giving_up() && !has_begun && pair.old.progress() > end_of(pair)) {
-      throw BadInput(fmt::format("run {} has results beyond that time; give --at {} or later, or now", pair.old.name,
-                                 first_second_from(logged(status(host_)) + rounds_of(kSecondsToListen))));
     }
     const bool goes_on = end < kForever && end > (is_guest ? end_of(pair) : at_round_);
     pair.carried.rounds = goes_on ? in_next(pair, {0, end}).end : kForever;

@@ -172,6 +172,19 @@ TEST_F(Switching, NoRoundIsInBothGuests) {
   EXPECT_EQ(cluster.plan().name, "core2");
 }
 
+// Bug: 4212
+TEST_F(Switching, ACommandThatWasHeldUpPastItsTimeStartsNoGuest) {
+  start_core();
+  const std::vector<NextRun> next{{"sky", "sky2", recording("sky2", "ab")}, {"core", "core2", guest("core2")}};
+  command.before_request = [this, is_held_up = false](const Request&) mutable {
+    if (cluster.plan().name == "sky2" && !std::exchange(is_held_up, true)) world.run_for(20s);
+  };
+  EXPECT_THAT([&] { go_over(next); }, ThrowsMessage<Failure>(HasSubstr("has results beyond")));
+  EXPECT_THAT([&] { go_over(next, command.printed_time); }, ThrowsMessage<BadInput>(HasSubstr("has results beyond")));
+  go_over(next);
+  EXPECT_EQ(command.status_of("core").progress(), command.status_of("core2").options.first_round());
+}
+
 // Bug: 4204
 TEST_F(Switching, TheNextGuestHasTheOldOnesEnd) {
   start_core(9000);

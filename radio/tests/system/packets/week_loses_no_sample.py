@@ -109,6 +109,11 @@ def restart_receivers(machine):
     c.restart_receivers(machine)
 
 
+def time_to_change():
+    second = START + (now() // RATE + 25 | 1)  # Amid an integration of either correlator.
+    return second, time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(second))
+
+
 def archived(run, log, first, end):
     """Joins the spans."""
     joined = b""
@@ -187,12 +192,13 @@ with ReleaseLab() as c:
 
     switch = ["switch", "--next", "sky", "sky2", c.root / "sky2", "--next", "core", "core2", c.root / "core2"]
     assert b"would get no more input" in c(*switch[:5], "--at", "now").stderr
-    change = START + (now() // RATE + 25 | 1)  # Amid an integration of either correlator.
-    at = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(change))
+    change, at = time_to_change()
     c.start("switch", [c.program, *switch, "--at", at, *c.at])
     c.await_log("switch", "run sky2 records")
     c.kill("switch")
-    ok(c(*switch, "--at", at), "switch")
+    while b"has results beyond that time" in (done := c(*switch, "--at", at)).stderr:  # On a busy host.
+        change, at = time_to_change()
+    ok(done, "switch")
     states = [c.status(run)["state"] for run in ("sky", "core", "sky2", "core2")]
     assert states == ["done", "done", "running", "running"], states
     assert c.status("sky2")["retain"] == 100_000
