@@ -95,18 +95,24 @@ void plan_bands(const std::vector<double>& bands, bool has_frequency, radio::Des
 }
 
 void check_made_spectra(const Options& options, const radio::Design& design, const radio::Correlator& correlator) {
-  std::vector<double> delays_s;
-  for (const radio::Station& antenna : design.layout) {
-    for (const radio::SignalDelay& late : std::span(antenna.late).first(design.polarisations))
-      delays_s.push_back(late.delay_s);
+  double apart_s = 0;
+  for (const double seconds : {0.0, design.observation.lasts_seconds()}) {
+    std::vector<double> delays_s;
+    for (const radio::Station& antenna : design.layout) {
+      for (const radio::SignalDelay& late : std::span(antenna.late).first(design.polarisations))
+        delays_s.push_back(late.delay_s + late.rate * seconds);
+    }
+    const auto [least, most] = std::ranges::minmax(delays_s);
+    apart_s = std::max(apart_s, most - least);
   }
-  const auto [least, most] = std::ranges::minmax(delays_s);
-  const double percent = 100 * radio::loss_of_made_spectra(correlator, most - least);
-  radio::insist(percent <= options.most_delay_loss_percent,
-                fmt::format("in channels of {:g} Hz, a delay could cost a baseline {:.1f}% of its flux; take each "
-                            "channel for one of the --bands, or if your fields keep the delays short, give "
-                            "--most-delay-loss {}",
-                            correlator.channel_width_hz(), percent, std::ceil(percent)));
+  const double percent = 100 * radio::loss_of_made_spectra(correlator, apart_s);
+  radio::insist(
+      percent <= options.most_delay_loss_percent,
+      fmt::format(
+          "in channels of {:g} Hz, a delay could cost a baseline {:.1f}% of its flux; take each "
+          "channel for one of the --bands, give a rate fewer --days, or if your fields keep the delays short, give "
+          "--most-delay-loss {}",
+          correlator.channel_width_hz(), percent, std::ceil(percent)));
 }
 
 void plan_array(const Options& options, radio::Design& design) {
@@ -127,6 +133,7 @@ void plan_array(const Options& options, radio::Design& design) {
   radio::Observation& observation = design.observation;
   if (!options.start.empty()) observation.start = radio::parse_utc(options.start);
   observation.dut1_s = options.dut1_s.value_or(0);
+  radio::insist(std::abs(observation.dut1_s) <= 1, "give --dut1, which is UT1 - UTC, in seconds; it is never over 1");
   if (!options.iers.empty()) radio::orient_by_iers(read_file(options.iers), options.iers, observation);
   if (file.site) {
     observation.latitude_deg = file.site->latitude_deg;

@@ -7,6 +7,7 @@
 #include "linux/os/fd.hpp"
 #include "radio/cli/product_flags.hpp"
 #include "radio/correlator/first_orders.hpp"
+#include "radio/correlator/recording.hpp"
 #include "radio/correlator/redesign.hpp"
 
 namespace tidelock::cli {
@@ -36,8 +37,14 @@ radio::Design design_for(const Options& options, const DescribedRun& run) {
   design.outputs = options.outputs;
   options.products.apply(design);
   if (!options.orders.empty()) {
+    // A solution counts the channels of the visibilities that it was made from. A recording has none.
+    const std::size_t channels =
+        radio::is_recording(run.graph) ? 0 : radio::Correlator::in(run.graph).transform.channels;
+    const std::size_t delay = design.layout_delay();
     radio::obey_from_the_start(
-        options.orders, [](const std::string& path) { return read_file(path); }, radio::Lasting::throughout, design);
+        options.orders, [](const std::string& path) { return read_file(path); }, radio::Lasting::throughout, design,
+        channels);
+    design.spare_delay += delay - std::min(delay, design.layout_delay());  // The run's orders may need its whole ring.
   }
   // Nobody waits for a replay's rounds one by one, and what is in its links when the input ends is lost.
   constexpr double kLatencyRounds = 4096;
@@ -66,7 +73,7 @@ void name_short_scans(const radio::Design& design, Round end) {
 }
 
 int recorrelate(const Options& options) {
-  ClusterRerun rerun = {.cluster = options.cluster, .to_end_of_input = true};
+  ClusterRerun rerun = {.cluster = options.cluster, .to_end_of_input = true, .drops_orders = options.no_orders};
   const DescribedRun run = DescribedRun::at(rerun.cluster);
   radio::Design design = design_for(options, run);
   const auto [from, to] = options.span.resolve(run.plan, run.graph);

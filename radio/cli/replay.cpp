@@ -17,7 +17,15 @@
 namespace tidelock::cli {
 namespace {
 
-void hand_over(const Graph& source, Round cut, const radio::StateOf& state_of, Graph& graph) {
+radio::LoggedOrders orders_in(const std::vector<std::int64_t>& words) {
+  return radio::orders_of({.params = {{"orders", words}}});
+}
+
+void hand_over(const Graph& source, Round cut, const radio::StateOf& state_of, const Handover::AllOrders& all_orders,
+               Graph& graph) {
+  radio::check_replay(
+      source, cut, [&] { return orders_in(all_orders()); }, graph);
+  if (!radio::takes_orders(graph)) return;
   radio::pass_on_orders(source, cut, state_of, graph);
   if (const std::optional<radio::Scan> scan = radio::new_centre(source, graph)) {
     fmt::print(stderr, "the new centre, {},{}, holds throughout, in place of any scans that were ordered\n",
@@ -41,10 +49,11 @@ std::vector<std::int64_t> orders_of(const Graph& source, Round cut, const radio:
 
 std::vector<InheritedList> inherit(const Graph& source, const std::vector<std::int64_t>& orders, Round begins,
                                    const Graph& graph) {
-  return radio::inherit_orders(source, radio::orders_of({.params = {{"orders", orders}}}), begins, graph);
+  return radio::inherit_orders(source, orders_in(orders), begins, graph);
 }
 
-const Handover kHandover(radio::takes_orders, hand_over, orders_of, inherit, {"orders", "order_grid"});
+const Handover kHandover(radio::has_filter_banks, radio::takes_orders, hand_over, orders_of, inherit,
+                         {"orders", "order_grid"});
 
 const OrdersFlag kOrdersFlag([](const Graph& graph, const std::string& path, bool throughout) {
   return radio::obey_from_the_start(
@@ -60,7 +69,7 @@ std::pair<Round, radio::LoggedOrders> latest_orders(const ClusterLocation& clust
   }
   const OrdersSoFar so_far = orders_so_far(cluster, run.plan.name, kHandover);
   const LogId control = run.plan.find_log(radio::Correlator::in(run.graph).control, true);
-  return {so_far.status.logs.at(control).committed, radio::orders_of({.params = {{"orders", so_far.orders}}})};
+  return {so_far.status.logs.at(control).committed, orders_in(so_far.orders)};
 }
 
 int print_orders(ClusterLocation cluster) {

@@ -15,6 +15,8 @@ void Attendant::observe(const Progress& progress) {
   }
   const Round lead = 1 + static_cast<Round>(correlator_.lead_s / correlator_.round_seconds());
   due_ = std::min(slowest.value_or(progress.filtered) + lead, progress.rounds);
+  // A guest's feeds are counted from its beginning, however far off that is. Its first rounds stay free for orders.
+  if (progress.begins > 0 && slowest && *slowest <= progress.begins) due_ = 0;
 }
 
 void Attendant::advance() {

@@ -21,6 +21,10 @@ std::string dada_header(const Correlator& correlator, std::size_t band, Rounds s
       (span.end - span.first) * round_bytes, (correlator.band_hz(band) + offset_hz) / 1e6, seen.bandwidth_hz / 1e6,
       1e6 * static_cast<double>(channels) / seen.bandwidth_hz / (correlator.real ? 2 : 1), correlator.real ? 1 : 2,
       channels);
+  std::string telescope = correlator.telescope.empty() ? "unknown" : correlator.telescope;
+  std::ranges::replace(telescope, ' ', '_');  // Readers take one word.
+  // Only the plan is at hand, and an order may have turned the array elsewhere.
+  header += fmt::format("TELESCOPE {}\nSOURCE unknown\n", telescope);
   header.resize(kHeaderBytes);
   return header;
 }

@@ -1,10 +1,11 @@
 #include "radio/correlator/earlier_orders.hpp"
 
+#include <cmath>
 #include <utility>
 
-#include "graph/section.hpp"
 #include "graph/stage_state.hpp"
 #include "radio/correlator/correlator.hpp"
+#include "radio/correlator/first_orders.hpp"
 #include "radio/correlator/scans.hpp"
 #include "radio/stages/filter_bank.hpp"
 #include "radio/stages/orders.hpp"
@@ -84,22 +85,6 @@ void pass_on_grid(const Graph& source, Graph& graph) {
          "with `tidelock correlator`");
 }
 
-// By node: the parameters that the graph's file states. A node's own have the defaults filled in.
-using Stated = std::map<std::string, Value>;
-std::vector<Stated> stated_in(const Graph& graph) {
-  std::vector<Stated> stated;
-  const Section file = Section::parse(graph.text, graph.name);
-  const Stated for_all = file.table("defaults").table("params").values();
-  for (const Section& node : file.tables("node")) {
-    Stated& own = stated.emplace_back(node.table("params").values());
-    for (const char* name : {"gain", "phase", "delay", "delay_rate", "bandpass"}) {
-      if (for_all.contains(name)) own.try_emplace(name, for_all.at(name));
-    }
-  }
-  stated.resize(graph.nodes.size());
-  return stated;
-}
-
 // Of a filter bank's first corrections: the fields that it states, even at their defaults, and the old one did not so.
 std::uint16_t fields_set_anew(const Stated& old, const Stated& bank) {
   const auto is_new = [&](const char* name) {
@@ -158,8 +143,18 @@ Stated first_values_in_force(const NodeSpec& bank, const LoggedOrders& orders, R
   return values;
 }
 
+bool states(const NodeSpec& bank, const Stated& stated, const std::string& name) {
+  const int field = name == "gain"       ? Correction::kGain
+                    : name == "phase"    ? Correction::kPhase
+                    : name == "bandpass" ? Correction::kChannels
+                                         : Correction::kDelay;
+  return stated.contains(name) || (name == "delay_rate" && stated.contains("delay")) ||
+         (fixed_fields({bank.params}) & field) != 0;
+}
+
 // Only logged orders are handed on. What the old graph began with, the new one has to state, if only as a reset.
-void refuse_to_drop(const Graph& source, const LoggedOrders& orders, Round begins, const Graph& graph) {
+// This gives the reason to refuse the graph, or nothing.
+std::string dropped_value(const Graph& source, const LoggedOrders& orders, Round begins, const Graph& graph) {
   std::vector<Stated> stated;
   for (const NodeSpec& old : source.nodes) {
     if (!is_filter_bank(old)) continue;
@@ -168,12 +163,143 @@ void refuse_to_drop(const Graph& source, const LoggedOrders& orders, Round begin
     if (!heir) continue;
     if (stated.empty()) stated = stated_in(graph);
     for (const auto& [name, value] : values) {
-      insist(stated[*heir].contains(name) || (name == "delay_rate" && stated[*heir].contains("delay")),
-             fmt::format("the old run began with a {} for {}, and the graph has none; write the graph with `correlator "
-                         "--orders` and the old run's file, or with a file that resets it, or submit with --after none",
-                         name, input_of(source, old)));
+      if (states(graph.nodes[*heir], stated[*heir], name)) continue;
+      return fmt::format(
+          "the old run began with a {} for {}, and the graph has none; write the graph with `correlator --orders` and "
+          "the old run's file, or with a file that resets it",
+          name, input_of(source, old));
     }
   }
+  return {};
+}
+
+void refuse_to_drop(const Graph& source, const LoggedOrders& orders, Round begins, const Graph& graph) {
+  const std::string reason = dropped_value(source, orders, begins, graph);
+  insist(reason.empty(), reason + ", or submit with --after none");
+}
+
+// Of the delays that were ordered for the graph's inputs: the one in force when it begins, and any later ones.
+void check_delays(const LoggedOrders& orders, Round begins, const Graph& graph) {
+  const auto holds_from = [](const LoggedOrder& order) { return std::max(order.round, order.correction().from); };
+  LoggedOrders delays;
+  std::ranges::copy_if(orders, std::back_inserter(delays), [](const LoggedOrder& order) {
+    return order.is_correction() && (order.correction().fields & Correction::kDelay) != 0;
+  });
+  if (delays.empty() || !Correlator::is_in(graph)) return;
+  std::ranges::stable_sort(delays, {}, holds_from);
+  const auto correlator = Correlator::in(graph);
+  for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
+    const Input& own = correlator.inputs[input];
+    if ((fixed_fields({graph.nodes[own.filter_bank].params}) & Correction::kDelay) != 0) continue;
+    for (auto order = delays.rbegin(); order != delays.rend(); ++order) {
+      const Correction given = order->correction();
+      if (given.input != Correction::kAllInputs && given.input != own.known_as) continue;
+      check_delay(correlator, input, given.delay_s);
+      if (holds_from(*order) <= begins) break;
+    }
+  }
+}
+
+// Whether the graph's rings hold every delay that the source's do.
+bool holds_its_delays(const Graph& source, const Graph& graph) {
+  const auto old = std::ranges::find_if(source.nodes, is_filter_bank);
+  const auto bank = std::ranges::find_if(graph.nodes, is_filter_bank);
+  return old == source.nodes.end() || Setup{bank->params}.get("max_delay") >= Setup{old->params}.get("max_delay");
+}
+
+// How the channels of orders lie on the sky.
+struct Tuning {
+  std::size_t channels = 0;  // In each band.
+  double width_hz = 0;
+  std::map<std::size_t, double> first_hz;  // By band: the middle of its first channel.
+};
+
+Tuning tuning_of(const Graph& graph) {
+  Tuning tuning;
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    if (!is_filter_bank(graph.nodes[id]) || tuning.first_hz.contains(band_of({graph.nodes[id].params}))) continue;
+    const Setup bank = setup_of(graph, id);
+    const double band_hz = bank.get<double>("bandwidth");
+    tuning.channels = order_grid(bank).channels;
+    tuning.width_hz = band_hz / static_cast<double>(tuning.channels);
+    tuning.first_hz[band_of(bank)] = bank.get<double>("frequency") - (bank.get<bool>("real") ? 0 : band_hz / 2);
+  }
+  return tuning;
+}
+
+// The same correction for those of its frequencies that the new tuning has.
+std::vector<Correction> retuned(const Correction& correction, const Tuning& old, const Tuning& now) {
+  if ((correction.fields & Correction::kChannels) == 0) return {correction};
+  const bool has_its_channels = old.channels == now.channels && old.width_hz == now.width_hz;
+  if (has_its_channels && old.first_hz == now.first_hz) return {correction};
+  std::vector<Correction> moved;
+  for (const auto& [band, first_hz] : now.first_hz) {
+    const bool is_kept = std::ranges::any_of(old.first_hz, [&](const auto& each) { return each.second == first_hz; });
+    for (const auto& [old_band, old_hz] : old.first_hz) {
+      const std::size_t base = old_band * old.channels;
+      const std::size_t first = std::max(correction.first_channel, base);
+      const std::size_t end = std::min(correction.last_channel + 1, base + old.channels);
+      if (first >= end || (is_kept && old_hz != first_hz)) continue;  // Bands may overlap.
+      const auto edge = [&](std::size_t channel) {
+        return (old_hz + (static_cast<double>(channel - base) - 0.5) * old.width_hz - first_hz) / now.width_hz + 0.5;
+      };
+      constexpr double kSlack = 0.01;
+      const double low = std::max(edge(first), 0.0);
+      const double high = std::min(edge(end), static_cast<double>(now.channels));
+      if (high - low < kSlack) continue;
+      insist(has_its_channels && std::abs(edge(first) - std::round(edge(first))) < kSlack,
+             "gains were ordered for other channels than the graph has; give --after none, and order them anew");
+      moved.push_back(correction);
+      moved.back().first_channel = band * now.channels + static_cast<std::size_t>(std::round(low));
+      moved.back().last_channel = band * now.channels + static_cast<std::size_t>(std::round(high)) - 1;
+    }
+  }
+  return moved;
+}
+
+// As Schedule::receive() has it.
+Round due_round(const LoggedOrder& order, const OrderGrid& grid) {
+  const ScheduleChange change = order.schedule_change();
+  const Round step = change.kind == ScheduleChange::kAdd ? grid.integration : 1;
+  const Round due = change.scan.from < order.round ? divide_up(order.round, step) * step : change.scan.from;
+  return divide_up(due, grid.scan_step) * grid.scan_step;
+}
+
+// The operator knew only the source's plan, so no order takes away a scan that is new in the graph's. A cancellation
+// that would is left out, with the scans that were ordered before it and that it cancelled.
+LoggedOrders sparing_new_scans(const LoggedOrders& orders, const Graph& source, const Graph& graph) {
+  const std::optional<Setup> before = label_setup(source);
+  const std::optional<Setup> now = label_setup(graph);
+  const std::optional<OrderGrid> grid = grid_of(source);
+  if (!before || !now || !grid) return orders;
+  const std::vector<Scan> planned = scans_of(*before);
+  std::vector<Scan> old_scans;
+  std::vector<Scan> new_scans;
+  for (const Scan& scan : scans_of(*now)) {
+    Scan rounded = scan;
+    rounded.from = divide_up(scan.from, grid->scan_step) * grid->scan_step;
+    (std::ranges::count(planned, rounded) > 0 ? old_scans : new_scans).push_back(scan);
+  }
+  if (new_scans.empty()) return orders;
+  LoggedOrders kept;
+  for (const LoggedOrder& order : orders) {
+    const bool cancels = order.is_schedule_change() && order.schedule_change().kind == ScheduleChange::kCancel;
+    const Round due = order.is_schedule_change() ? due_round(order, *grid) : kForever;
+    if (!cancels || due > new_scans.back().from) {
+      if (due == 0 || std::ranges::count(new_scans, due, &Scan::from) == 0) kept.push_back(order);
+      continue;
+    }
+    if (const auto old = std::ranges::lower_bound(old_scans, due, {}, &Scan::from); old != old_scans.end()) {
+      throw BadInput(
+          fmt::format("the new schedule still has the scan of round {}, '{}', which was cancelled; leave "
+                      "that out, and order it again if it is wanted",
+                      old->from, old->intent == Intent::idle ? "idle" : field_name(*old)));
+    }
+    std::erase_if(kept, [&](const LoggedOrder& earlier) {
+      return earlier.is_schedule_change() && due_round(earlier, *grid) >= due;
+    });
+  }
+  return kept;
 }
 
 // For each node that takes orders: those that concern it.
@@ -236,8 +362,21 @@ std::optional<Scan> new_centre(const Graph& source, const Graph& graph) {
   return wanted[0];
 }
 
+bool has_filter_banks(const Graph& graph) { return std::ranges::any_of(graph.nodes, is_filter_bank); }
+
 bool takes_orders(const Graph& graph) {
   return std::ranges::any_of(graph.nodes, [](const NodeSpec& node) { return takes_orders(node); });
+}
+
+void check_replay(const Graph& source, Round cut, const std::function<LoggedOrders()>& all_orders, const Graph& graph) {
+  if (takes_orders(graph) && holds_its_delays(source, graph) && dropped_value(source, {}, cut, graph).empty()) return;
+  const LoggedOrders orders = all_orders();
+  insist(takes_orders(graph) || orders.empty(),
+         "the run has had orders, and the graph takes none; write it with `correlator --control`, or pass over them "
+         "with `recorrelate --no-orders`");
+  const std::string reason = dropped_value(source, orders, cut, graph);
+  insist(reason.empty(), reason);
+  check_delays(orders, cut, graph);
 }
 
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
@@ -281,7 +420,8 @@ std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrder
   }
   insist(takes_orders(graph), "the graph takes no orders; write it with `correlator --control`, or give --after none");
   const OrderGrid night = grid_of(source).value_or(OrderGrid{.integration = 1});
-  const bool has_its_channels = grid_of(graph).value_or(OrderGrid{}).channels == night.channels;
+  const Tuning old_tuning = tuning_of(source);
+  const Tuning tuning = tuning_of(graph);
   const bool has_own_field = new_centre(source, graph).has_value();
   std::map<std::int64_t, std::int64_t> numbers;
   const auto before = inputs_of(source);
@@ -289,19 +429,22 @@ std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrder
     if (const auto old = before.find(name); old != before.end()) numbers[old->second] = number;
   }
   LoggedOrders inherited;
-  for (LoggedOrder order : orders) {
-    if (order.is_schedule_change() && has_own_field) continue;
-    if (order.is_correction()) {
-      Correction correction = order.correction();
-      if (correction.input != Correction::kAllInputs) {
-        if (!numbers.contains(correction.input)) continue;
-        correction.input = static_cast<std::uint16_t>(numbers.at(correction.input));
-      }
-      insist(has_its_channels || (correction.fields & Correction::kChannels) == 0,
-             "gains were ordered for other channels than the graph has; give --after none, and order them anew");
-      order.frame = std::bit_cast<ControlFrame>(correction);
+  for (const LoggedOrder& order : has_own_field ? orders : sparing_new_scans(orders, source, graph)) {
+    if (!order.is_correction()) {
+      if (!has_own_field) inherited.push_back(order);
+      continue;
     }
-    inherited.push_back(order.round > begins ? given_in_advance(order, begins, night, source.rate) : order);
+    Correction correction = order.correction();
+    if (correction.input != Correction::kAllInputs) {
+      if (!numbers.contains(correction.input)) continue;
+      correction.input = static_cast<std::uint16_t>(numbers.at(correction.input));
+    }
+    for (const Correction& moved : retuned(correction, old_tuning, tuning))
+      inherited.push_back({order.round, std::bit_cast<ControlFrame>(moved)});
+  }
+  check_delays(inherited, begins, graph);
+  for (LoggedOrder& order : inherited) {
+    if (order.round > begins) order = given_in_advance(order, begins, night, source.rate);
   }
   std::vector<InheritedList> lists;
   const std::vector<Stated> stated_before = stated_in(source);

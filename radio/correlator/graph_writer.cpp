@@ -117,7 +117,7 @@ class Writer {
         shared.bandwidth_hz, design_.integration, shared.dut1_s, fmt::join(shared.polar_motion_arcsec, ", "),
         to_parameter(design_.scans), table_of(shared.ephemeris, kEphemerisColumns));
     text += "restore_clipped = true\n";
-    if (design_.is_channelised) text += "channelised = true\n";
+    if (design_.is_channelised) text += "channelised = true\nflag_limits = true\n";
     if (transform_.cell_rounds() > 1) text += fmt::format("cell_rounds = {}\n", transform_.cell_rounds());
     if (transform_.is_zoom()) text += fmt::format("zoom = [{}, {}]\n", transform_.first_kept, transform_.kept);
     if (design_.simulated)
@@ -216,7 +216,7 @@ class Writer {
   // The filter bank of an antenna's polarisation in one band, and the user's stages on either side of that.
   Node add_lane(const Node& from, std::size_t input, std::size_t window) {
     const std::string name = lane_name(input, window);
-    const Node voltages = add_user_stages(from, design_.voltage_stages, "voltages", input, name);
+    const Node voltages = add_user_stages(from, design_.voltage_stages, "voltages", input, window);
     Node filter = {"filter_" + name, voltages.path + spans_.hop};
     node(filter.name, "filter_bank",
          fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}{}{}", place_of(input, window),
@@ -229,7 +229,7 @@ class Writer {
     if (design_.spectrum_stages.empty()) return filter;
 
     // A user's stage writes whole spectra, so another node deals them out.
-    const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input, name);
+    const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input, window);
     Node dealer = {"deal_" + name, last.path + spans_.hop};
     node(dealer.name, "corner_turn", fmt::format("channels = {}", design_.channels));
     link(last.name, dealer.name, frame_bytes());
@@ -259,12 +259,12 @@ class Writer {
   }
 
   Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input,
-                       const std::string& lane) {
+                       std::size_t window) {
     for (std::size_t index = 0; index < stages.size(); ++index) {
-      const Node next = {fmt::format("{}{}_{}", what, index, lane), last.path + spans_.hop};
+      const Node next = {fmt::format("{}{}_{}", what, index, lane_name(input, window)), last.path + spans_.hop};
       user_node(next.name, stages[index],
                 {{"channels", frame_bytes() / sizeof(Cell)}, {"input", input}, {"lag", next.path.delay}},
-                &stages == &design_.spectrum_stages ? held_back() : 0);
+                &stages == &design_.spectrum_stages ? held_back() : 0, {}, window);
       link(last.name, next.name, frame_bytes());
       last = next;
     }
@@ -447,15 +447,16 @@ class Writer {
     return fmt::format("[{}]", fmt::join(hz, ", "));
   }
 
-  // `channels` are the first and the end, counted through all the bands.
+  // `channels` are the first and the end, counted through all the bands. `window` is the band of a lane's stage.
   void user_node(const std::string& name, const UserStage& stage, const std::map<std::string, std::size_t>& counts,
-                 std::size_t held, std::pair<std::size_t, std::size_t> channels = {}) {
+                 std::size_t held, std::pair<std::size_t, std::size_t> channels = {}, std::size_t window = 0) {
     const SampleClock clock = sample_clock(design_.observation, design_.round_seconds(), counts.at("lag"), held);
     std::map<std::string, std::string> offered = {
         {"polarisations", std::to_string(design_.polarisations)},
         {"round_s", fmt::format("{}", clock.round_s)},
         {"clock", fmt::format("[{}, {}, {}, {}]", clock.start, clock.first_s, clock.round_s, clock.leap_s)}};
     if (channels.second > 0) offered["frequencies"] = frequencies_of(channels);
+    if (window != 0) offered["frequency"] = fmt::format("{}", design_.band_hz(window));
     for (const auto& [key, count] : counts) offered[key] = std::to_string(count);
     std::vector<std::string> params;
     for (const Parameter& taken : stage.type.params) {

@@ -7,6 +7,7 @@
 #include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/layout.hpp"
+#include "radio/correlator/utc.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -42,24 +43,25 @@ Order parse_absence(Words words, const Correlator& correlator) {
   return order;
 }
 
-// Beyond what its ring holds, a filter bank can only flag the input.
-void check_delay(const Correlator& correlator, std::size_t input, double delay_s) {
-  if (correlator.is_channelised) {
-    constexpr double kMostLoss = 0.02;
-    return insist(loss_of_made_spectra(correlator, delay_s) <= loss_of_made_spectra(correlator, 0) + kMostLoss,
-                  "spectra that were made already would lose over 2% of their flux by such a delay");
-  }
-  const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.transform.channels / 2;
-  const Vector& place = correlator.inputs[input].position;
-  const double spare_s =
-      static_cast<double>(ring) / correlator.observation.bandwidth_hz - std::sqrt(dot(place, place)) / kLightSpeed;
-  insist(delay_s == 0 || std::abs(delay_s) <= spare_s,
-         fmt::format("{} can be delayed by at most {:.3g} s; more needs a graph with a larger --spare-delay",
-                     correlator.inputs[input].name, spare_s));
+// A line that `tidelock orders` printed says which frequencies its channels had in that run.
+void check_frequencies(const std::string& stated, const Correction& correction, const Correlator& correlator) {
+  const std::size_t comma = stated.find(',');
+  expect(comma != std::string::npos && (correction.fields & Correction::kChannels) != 0,
+         "hz= gives the two edges of channels=");
+  const auto [low, high] = edges_hz(correction, correlator);
+  const double width_hz = correlator.observation.bandwidth_hz * static_cast<double>(correlator.bands()) /
+                          static_cast<double>(correlator.gain_channels);
+  const double error_hz = std::abs(number_in<double>(stated.substr(0, comma)) - low) +
+                          std::abs(number_in<double>(stated.substr(comma + 1)) - high);
+  insist(error_hz < width_hz / 100,
+         fmt::format("here those channels are hz={},{}, so the line is for another tuning or other channels; number "
+                     "them anew, and leave out hz=",
+                     low, high));
 }
 
 Order parse_correction(Words words, const Correlator& correlator) {
-  const Settings settings = read_settings(words.subspan(2), {"from", "gain", "phase", "delay", "rate", "channels"});
+  const Settings settings =
+      read_settings(words.subspan(2), {"from", "gain", "phase", "delay", "rate", "epoch", "channels", "hz"});
   Correction correction = {.tag = Correction::kTag, .input = Correction::kAllInputs, .from = first_round(settings)};
   const auto take = [&](const char* key, double& value, std::uint16_t field) {
     if (!settings.contains(key)) return;
@@ -71,15 +73,28 @@ Order parse_correction(Words words, const Correlator& correlator) {
   take("delay", correction.delay_s, Correction::kDelay);
   take("rate", correction.delay_rate, 0);
   expect(!settings.contains("rate") || settings.contains("delay"), "a rate needs the delay that it starts from");
-  expect(correction.delay_rate == 0 || settings.contains("from"), "a rate needs the round that it starts from");
+  expect(correction.delay_rate == 0 || settings.contains("from") || settings.contains("epoch"),
+         "a rate needs the round that it starts from");
+  expect(!settings.contains("epoch") || settings.contains("rate"), "an epoch is that of a delay and its rate");
+  if (settings.contains("epoch")) {
+    const double epoch_s = seconds_from(correlator.observation.start, parse_exact_utc(settings.at("epoch")));
+    const double from_s = static_cast<double>(correction.from) * correlator.round_seconds();
+    correction.delay_s += correction.delay_rate * (from_s - epoch_s);
+  }
   expect(!settings.contains("channels") || !settings.contains("delay"), "a delay is for all channels");
   if (settings.contains("delay") && !settings.contains("rate") && correlator.keeps_rates)
     correction.fields |= Correction::kKeepsRate;
   expect(correction.fields != 0, "that corrects nothing");
   insist(correction.in_range(), "keep gain within 0 to 1e6, phase within 360, delay within 1 and rate within 0.001");
   if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.gain_channels);
+  if (settings.contains("hz")) check_frequencies(settings.at("hz"), correction, correlator);
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1]))
     check_delay(correlator, input, correction.delay_s);
+  if (correlator.is_channelised && correction.delay_rate != 0) {  // No ring would flag the input when it got too far.
+    const double left_s =
+        correlator.observation.lasts_seconds() - static_cast<double>(correction.from) * correlator.round_seconds();
+    check_delay(correlator, 0, correction.delay_s + correction.delay_rate * left_s);
+  }
   // Any antenna may be given as much the other way, also after an order for all.
   if (correction.delay_rate != 0) check_fringes(correlator, 2 * correction.delay_rate);
 
@@ -128,6 +143,32 @@ Order parse_schedule_change(Words words, const Correlator& correlator) {
 }
 
 }  // namespace
+
+// Beyond what its ring holds, a filter bank can only flag the input.
+void check_delay(const Correlator& correlator, std::size_t input, double delay_s) {
+  if (correlator.is_channelised) {
+    constexpr double kMostLoss = 0.02;
+    return insist(loss_of_made_spectra(correlator, delay_s) <= loss_of_made_spectra(correlator, 0) + kMostLoss,
+                  "spectra that were made already would lose over 2% of their flux by such a delay");
+  }
+  const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.transform.channels / 2;
+  const Vector& place = correlator.inputs[input].position;
+  const double spare_s =
+      static_cast<double>(ring) / correlator.observation.bandwidth_hz - std::sqrt(dot(place, place)) / kLightSpeed;
+  insist(delay_s == 0 || std::abs(delay_s) <= spare_s,
+         fmt::format("{} can be delayed by at most {:.3g} s; more needs a graph with a larger --spare-delay",
+                     correlator.inputs[input].name, spare_s));
+}
+
+std::array<double, 2> edges_hz(const Correction& correction, const Correlator& correlator) {
+  const std::size_t channels = correlator.gain_channels / correlator.bands();
+  const auto at = [&](std::size_t channel, double offset) {
+    const double share = (static_cast<double>(channel % channels) + offset) / static_cast<double>(channels);
+    return correlator.band_hz(channel / channels) +
+           (share - (correlator.real ? 0 : 0.5)) * correlator.observation.bandwidth_hz;
+  };
+  return {at(correction.first_channel, -0.5), at(correction.last_channel, 0.5)};
+}
 
 Order Order::parse(Words words, const Correlator& correlator, const ReadFile& read_file) {
   const std::string& verb = words[0];

@@ -11,12 +11,18 @@ namespace tidelock::radio {
 inline constexpr const char* kOrders =
     "  missing ANTENNA\n"
     "  back ANTENNA [from=ROUND]\n"
-    "  correct ANTENNA|all [from=ROUND] [gain=FACTOR] [phase=DEGREES] [delay=SECONDS [rate=SECONDS_A_SECOND]]\n"
-    "  correct ANTENNA|all [from=ROUND] channels=FIRST[-LAST] [gain=FACTOR] [phase=DEGREES]\n"
+    "  correct ANTENNA|all [from=ROUND] [gain=FACTOR] [phase=DEGREES] [delay=SECONDS [rate=PER_SECOND [epoch=UTC]]]\n"
+    "  correct ANTENNA|all [from=ROUND] channels=FIRST[-LAST] [hz=LOW,HIGH] [gain=FACTOR] [phase=DEGREES]\n"
     "  gains FILE [from=ROUND]\n"
     "  scan TIME|now FIELD RA DEC [calibrator]\n"
     "  scan TIME|now idle\n"
     "  cancel TIME|now";
+
+// Throws BadInput if that input's filter bank could only flag it, or would lose its flux.
+void check_delay(const Correlator& correlator, std::size_t input, double delay_s);
+
+// The outer edges of a correction's channels, in Hz on the sky.
+std::array<double, 2> edges_hz(const Correction& correction, const Correlator& correlator);
 
 struct Order {
   enum class Verb { missing, back, control };

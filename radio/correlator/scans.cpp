@@ -13,10 +13,6 @@
 namespace tidelock::radio {
 namespace {
 
-double seconds_from(std::int64_t start, Duration time) {
-  return elapsed_seconds(start, static_cast<double>(time / 1s - start) + to_seconds(time % 1s));
-}
-
 // A catalogue's "19 39 25.03 -63 42 45.6" is two angles.
 std::vector<std::string> with_whole_angles(Words words) {
   if (words.size() < 7) return {words.begin(), words.end()};
@@ -86,6 +82,10 @@ bool states_place(const Row& row) {
 }
 
 }  // namespace
+
+double seconds_from(std::int64_t start, Duration time) {
+  return elapsed_seconds(start, static_cast<double>(time / 1s - start) + to_seconds(time % 1s));
+}
 
 Round ScanClock::round_at(const std::string& time) const {
   const double seconds = time.starts_with('+')

@@ -1,6 +1,7 @@
 // Scans as an astronomer writes them, in a schedule file or in an order.
 #pragma once
 
+#include "core/types.hpp"
 #include "radio/correlator/table.hpp"
 #include "radio/stages/geometry.hpp"
 
@@ -8,6 +9,9 @@ namespace tidelock::radio {
 
 inline constexpr const char* kScanForms = "TIME FIELD RA DEC [calibrator], or TIME idle";
 inline constexpr const char* kDefaultField = "zenith";  // Of a graph that was given none.
+
+// The seconds that pass from `start` until a time in UTC, leap seconds included. Both are since 1970.
+double seconds_from(std::int64_t start, Duration time);
 
 // Turns times into rounds. It keeps a reference to the observation, which needs its ephemeris.
 struct ScanClock {

@@ -13,7 +13,8 @@
 //           the lowest and highest frequency of each range that it leaves alone; `short_windows`: see kurtosis.hpp;
 //           `restore_clipped`: see polyphase.hpp; `band`, its number among several, and `called`, its input's name if
 //           the feed has another; `channelised`, if its input is Sample[16][channels], spectra that `taps` have made;
-//           `fixed`, the fields of a Correction that keep their first values: see correction.hpp
+//           `fixed`, the fields of a Correction that keep their first values: see correction.hpp;
+//           `flag_limits`: see made_spectra.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -95,6 +96,7 @@ class FilterBank : public Stage {
         zoom_(zoom_of(setup)),
         moves_window_(value_or(setup, "moving_window", false)),
         is_channelised_(is_channelised(setup)),
+        flags_limits_(value_or(setup, "flag_limits", false)),
         scatter_(setup, zoom_.count),
         gains_(kAimsAtOnce * zoom_.count),
         cells_(cell_rounds_ > 1 ? divide_up(zoom_.count, cell_rounds_) * cell_rounds_ : rounds_at_once() * zoom_.count),
@@ -109,12 +111,9 @@ class FilterBank : public Stage {
     flag(cells_);
     if (const double sigmas = value_or(setup, "kurtosis", 0.0); sigmas > 0)
       flagger_.emplace(channels_with_lines(setup), sigmas, value_or(setup, "short_windows", false));
-    Calibration own(0, gain_channels(setup), {}, band_of(setup));
-    for (const Correction& correction : initial_corrections(setup))
-      (correction.fields == Correction::kChannels && has_foreign_orders(setup) ? own : calibration_).apply(correction);
+    const Calibration own = start_calibration(setup, calibration_);
     if (!own.bandpass().empty()) own_bandpass_.resize(zoom_.count);
     overlay(own.bandpass(), kept_, own_bandpass_);
-    calibration_.fix(fixed_fields(setup));
     const LoggedOrders earlier = orders_of(setup);
     catch_up(calibration_, earlier);
     catch_up(schedule_, earlier);
@@ -247,7 +246,7 @@ class FilterBank : public Stage {
     const std::span<const Sample> samples = read_ring(end, max_delay_ + static_cast<std::int64_t>(delay.whole));
     const auto gains = std::span(gains_).subspan(cell * zoom_.count, zoom_.count);
     if (is_channelised_) {
-      turn_spectra(samples, gains, fringe ? &*fringe : nullptr, cells);
+      turn_spectra(samples, gains, fringe ? &*fringe : nullptr, cells, flags_limits_);
     } else {
       polyphase_.channelise(samples, zoom_.first, gains, fringe ? &*fringe : nullptr, cells, upcoming_);
     }
@@ -354,6 +353,7 @@ class FilterBank : public Stage {
   const Zoom zoom_;
   const bool moves_window_;
   const bool is_channelised_;
+  const bool flags_limits_;
   const Scatter scatter_;
   std::vector<Complex> gains_;  // Of each cell that has been aimed.
   std::vector<Cell> cells_;     // Of the last few rounds, or those that are still leaving.
@@ -433,6 +433,9 @@ StageType filter_bank_type() {
       // bits, and `correlator` always turns them on. See journal/bugs/1386-small-errors-of-the-science.md.
       {"short_windows", Kind::boolean, false},
       {"restore_clipped", Kind::boolean, false},
+      // Keeps spectra that the antenna clipped out of the sums. It is off for the same reason, and `correlator
+      // --channelised` always turns it on. See journal/bugs/4623-clipped-spectra-pass-as-good.md.
+      {"flag_limits", Kind::boolean, false},
       {"max_delay", Kind::integer, 1024, 0, 1 << 26},
       {"gain", Kind::real, 1.0},
       {"phase", Kind::real, 0.0},

@@ -60,6 +60,16 @@ inline bool has_foreign_orders(const Setup& setup) { return order_grid(setup).ch
 
 inline std::uint16_t fixed_fields(const Setup& setup) { return value_or<std::int64_t>(setup, "fixed", 0); }
 
+// Gives `calibration` the graph's own values. What it returns has the gains by channel that lie beneath foreign orders.
+inline Calibration start_calibration(const Setup& setup, Calibration& calibration, Phasor unset = {}) {
+  Calibration beneath(0, gain_channels(setup), unset, band_of(setup));
+  const bool is_foreign = has_foreign_orders(setup);
+  for (const Correction& correction : initial_corrections(setup))
+    (correction.fields == Correction::kChannels && is_foreign ? beneath : calibration).apply(correction);
+  calibration.fix(fixed_fields(setup));
+  return beneath;
+}
+
 // The channels that a filter bank keeps.
 struct Zoom {
   std::size_t first = 0;

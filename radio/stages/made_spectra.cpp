@@ -38,7 +38,7 @@ Turns times(const Turns& a, const Turns& b) {
 
 using Words = std::array<std::uint16_t, kSpectraPerRound>;
 
-Words turned(const Words& given, const Turns& gains) {
+Words turned(const Words& given, const Turns& gains, std::int32_t limit) {
   constexpr float kNoFraction = 3 << 22;  // To add this rounds a part to the nearest even, in the lowest bits.
   constexpr auto kFlag = std::bit_cast<std::uint16_t>(kFlagged);
   constexpr auto kTooLarge = std::bit_cast<std::uint16_t>(kSaturated);
@@ -49,8 +49,9 @@ Words turned(const Words& given, const Turns& gains) {
     const std::int32_t imaginary = word << 16 >> 24;
     const float re = static_cast<float>(real) * gains.re[i] - static_cast<float>(imaginary) * gains.im[i];
     const float im = static_cast<float>(real) * gains.im[i] + static_cast<float>(imaginary) * gains.re[i];
-    const std::int32_t fits = -(static_cast<int>(std::abs(re) < 127.5F) & static_cast<int>(std::abs(im) < 127.5F) &
-                                static_cast<int>(real != -128) & static_cast<int>(imaginary != -128));
+    const std::int32_t fits =
+        -(static_cast<int>(std::abs(re) < 127.5F) & static_cast<int>(std::abs(im) < 127.5F) &
+          static_cast<int>(std::abs(real) < limit) & static_cast<int>(std::abs(imaginary) < limit));
     const std::int32_t good = (std::bit_cast<std::int32_t>(re + kNoFraction) & 0xFF) |
                               (std::bit_cast<std::int32_t>(im + kNoFraction) & 0xFF) << 8;
     const std::int32_t bad = kTooLarge | (-static_cast<int>(word == kFlag) & kFlag);
@@ -62,7 +63,7 @@ Words turned(const Words& given, const Turns& gains) {
 }  // namespace
 
 void turn_spectra(std::span<const Sample> spectra, std::span<const Complex> gains, const FringeTurns* fringe,
-                  std::span<Cell> cells) {
+                  std::span<Cell> cells, bool flags_limits) {
   Turns turn = fringe != nullptr ? turns_of(fringe->first) : Turns{};
   const Turns step = fringe != nullptr ? turns_of(fringe->step) : Turns{};
   for (std::size_t channel = 0; channel < cells.size(); ++channel) {
@@ -74,7 +75,7 @@ void turn_spectra(std::span<const Sample> spectra, std::span<const Complex> gain
       gain = times(gain, turn);
       turn = times(turn, step);
     }
-    cells[channel] = std::bit_cast<Cell>(turned(given, gain));
+    cells[channel] = std::bit_cast<Cell>(turned(given, gain, flags_limits ? 127 : 128));
   }
 }
 

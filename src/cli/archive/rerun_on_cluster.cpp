@@ -144,7 +144,7 @@ LoadedGraph load_other_graph(const ClusterRerun& options, const Graph& original)
 // A run that is to be repeated, and the graph to do that with.
 class Rerunner {
  public:
-  Rerunner(ClientSession& session, const ClusterRerun& options, bool audit) : session_(session) {
+  Rerunner(ClientSession& session, const ClusterRerun& options, bool audit) : session_(session), options_(options) {
     if (session.ask({}).phase != Phase::normal) throw Failure(kNeedsRecovery);
     session.await_observation();
     graph_ = original_.graph = session.graph();
@@ -175,9 +175,10 @@ class Rerunner {
     for (NodeId node = 0; fits && node < graph_.nodes.size(); ++node)
       original_.graph.nodes[node].params = graph_.nodes[node].params;
     std::ranges::copy_if(Handover::all(), std::back_inserter(handovers_), [&](const Handover* handover) {
-      return !checkpoints_fit(original_.graph, graph_) && handover->is_needed(graph_);
+      return !checkpoints_fit(original_.graph, graph_) && handover->is_of_family(graph_);
     });
-    wish_.at_checkpoint = !handovers_.empty();
+    wish_.at_checkpoint =
+        std::ranges::any_of(handovers_, [&](const Handover* each) { return each->is_needed(graph_); });
   }
 
   // Adds the requests before it submits them, so that the caller can withdraw them whatever happens.
@@ -250,11 +251,18 @@ class Rerunner {
   Graph graph_from(Round cut) {
     Graph graph = graph_;
     const auto state_of = [&](NodeId node) { return state_at(session_, original_.graph, original_.status, node, cut); };
-    for (const Handover* handover : handovers_) handover->hand_over(original_.graph, cut, state_of, graph);
+    for (const Handover* handover : handovers_) {
+      const auto all_orders = [&]() -> std::vector<std::int64_t> {
+        if (options_.drops_orders || !handover->is_needed(original_.graph)) return {};
+        return orders_so_far(options_.cluster, original_.feeds.name, *handover).orders;
+      };
+      handover->hand_over(original_.graph, cut, state_of, all_orders, graph);
+    }
     return graph;
   }
 
   ClientSession& session_;
+  const ClusterRerun& options_;
   RunId source_ = 0;
   Original original_;
   Graph graph_;

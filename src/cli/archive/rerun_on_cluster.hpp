@@ -20,6 +20,7 @@ struct ClusterRerun {
   bool to_end_of_input = false;      // See RerunWish.
   bool json = false;                 // For an audit.
   std::string orders = {};           // A file of them, for a replay.
+  bool drops_orders = false;         // The user has said that the graph is to lack those that were logged.
 
   // With the options that both forms of the commands have.
   ClusterRerun with(const ArchiveOptions& shared) const {

@@ -13,7 +13,10 @@ struct Handover {
   // A node's state at the cut, or nothing if the source began there with new stages.
   using StateOf = std::function<std::optional<Buffer>(NodeId)>;
   using IsNeeded = bool (*)(const Graph& graph);
-  using HandOver = void (*)(const Graph& source, Round cut, const StateOf& state_of, Graph& graph);  // Throws BadInput.
+  // Reads all the orders that the source has had, as OrdersOf has them. It takes a checkpoint, and some time.
+  using AllOrders = std::function<std::vector<std::int64_t>()>;
+  // For any graph of the family. Throws BadInput if that would lack something that the source had.
+  using HandOver = void (*)(const Graph& source, Round cut, const StateOf&, const AllOrders&, Graph& graph);
   // Gives each frame of that feed from the cut on, as far as it is logged.
   using ReadFeed = std::function<void(const std::string& feed, const std::function<void(Round, ByteView)>& take)>;
   // All the orders that a run has had, in a form of the family's own. Empty if there were none.
@@ -22,8 +25,14 @@ struct Handover {
   using Inherit = std::vector<InheritedList> (*)(const Graph& source, const std::vector<std::int64_t>& orders,
                                                  Round begins, const Graph& graph);
 
-  Handover(IsNeeded needed, HandOver hand, OrdersOf orders, Inherit heir, std::vector<std::string> into)
-      : is_needed(needed), hand_over(hand), orders_of(orders), inherit(heir), parameters(std::move(into)) {
+  Handover(IsNeeded family, IsNeeded needed, HandOver hand, OrdersOf orders, Inherit heir,
+           std::vector<std::string> into)
+      : is_of_family(family),
+        is_needed(needed),
+        hand_over(hand),
+        orders_of(orders),
+        inherit(heir),
+        parameters(std::move(into)) {
     all().push_back(this);
   }
   static std::vector<const Handover*>& all() {
@@ -31,7 +40,8 @@ struct Handover {
     return handovers;
   }
 
-  IsNeeded is_needed;
+  IsNeeded is_of_family;
+  IsNeeded is_needed;  // Whether it also takes orders.
   HandOver hand_over;
   OrdersOf orders_of;
   Inherit inherit;

@@ -14,10 +14,11 @@ bool follows(const RunOptions& next, const RunOptions& last) {
   return next.guest && last.guest && next.guest->host == last.guest->host && next.guest->from > last.guest->from;
 }
 
-std::vector<Status> statuses_of(ClientSession& session, bool only_under_way, Duration timeout) {
+template <class Wanted>
+std::vector<Status> statuses_of(ClientSession& session, Wanted is_wanted, Duration timeout) {
   std::vector<Status> statuses;
   for (const RunSummary& run : session.ask({Verb::list}, timeout).runs) {
-    if (only_under_way && !is_under_way(run.state)) continue;
+    if (!is_wanted(run)) continue;
     try {
       statuses.push_back(session.ask({.run = run.run, .links_of = kNoLinks}, timeout));
     } catch (const BadInput&) {  // It has just been deleted.
@@ -74,9 +75,16 @@ class Predecessor {
 };
 
 // Only the last to begin counts: it has either inherited the orders of those before it, or was told not to.
-void refuse_to_forget(const ClusterLocation& cluster, const RunOptions& options) {
-  ClientSession session(cluster.resolve());
-  std::vector<Status> earlier = statuses_of(session, false, ClientSession::kPatience);
+void refuse_to_forget(const ClusterLocation& cluster, const Graph& graph, const RunOptions& options) {
+  ClusterLocation of_host = cluster;
+  of_host.run = {options.guest->host_name, options.guest->host};
+  ClientSession session(of_host.resolve());
+  session.await_observation();
+  // To ask after a run that has ended takes long, and no guest is older than its host.
+  const Plan& host = session.view().plan();
+  const Sequence since = host.first_submitted_at != 0 ? host.first_submitted_at : host.submitted_at;
+  const auto is_younger = [&](const RunSummary& run) { return run.submitted_at >= since; };
+  std::vector<Status> earlier = statuses_of(session, is_younger, ClientSession::kPatience);
   std::erase_if(earlier, [&](const Status& run) { return !follows(options, run.options); });
   Round latest = 0;
   for (const Status& run : earlier) latest = std::max(latest, run.options.guest->from);
@@ -84,7 +92,11 @@ void refuse_to_forget(const ClusterLocation& cluster, const RunOptions& options)
     if (run.options.guest->from < latest) continue;
     Predecessor predecessor(cluster, run.name);
     for (const Handover* handover : Handover::all()) {
-      if (predecessor.orders(*handover).empty()) continue;
+      if (!handover->is_of_family(graph)) continue;
+      if (predecessor.orders(*handover).empty()) {
+        handover->inherit(predecessor.graph(), {}, options.guest->begins(), graph);  // What it began with.
+        continue;
+      }
       throw BadInput(
           fmt::format("it follows run {0}, which has had orders; give --after {0} to go on with that field and those "
                       "gains and flags, or --after none",
@@ -112,10 +124,16 @@ std::optional<Buffer> state_at(ClientSession& session, const Graph& graph, const
 
 std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::string& after, const Graph& graph,
                                    const RunOptions& options) {
-  const auto takes_orders = [&](const Handover* handover) { return handover->is_needed(graph); };
-  if (after.empty() && std::ranges::any_of(Handover::all(), takes_orders)) refuse_to_forget(cluster, options);
+  const auto is_of_family = [&](const Handover* handover) { return handover->is_of_family(graph); };
+  if (after.empty() && std::ranges::any_of(Handover::all(), is_of_family)) refuse_to_forget(cluster, graph, options);
   if (after.empty() || after == "none") return {};
   Predecessor predecessor(cluster, after);
+  if (predecessor.status().options.rerun) {
+    throw BadInput(
+        fmt::format("run {0} is a replay; give --after the run that it repeats, or give what `tidelock "
+                    "orders --run {0}` prints as --orders, with --after none",
+                    after));
+  }
   if (!predecessor.counts_rounds_as(*options.guest))
     throw BadInput(fmt::format("run {} does not follow the feeds of run {}, and has another start or rate", after,
                                options.guest->host_name));
@@ -130,7 +148,8 @@ std::vector<InheritedList> inherit(const ClusterLocation& cluster, const std::st
 
 std::string successor_of(ClientSession& session, const Plan& plan, Duration timeout) {
   const auto [id, own] = std::pair(plan.run, plan.options);  // The plan may change while the cluster is asked.
-  for (const Status& run : statuses_of(session, true, timeout)) {
+  const auto goes_on = [](const RunSummary& run) { return is_under_way(run.state); };
+  for (const Status& run : statuses_of(session, goes_on, timeout)) {
     if (run.options.guest && run.options.guest->after == id) return run.name;
     const auto is_own_feed = [&](const LogStatus& log) { return log.is_feed && !run.options.guest->follows(log.name); };
     if (follows(run.options, own) && run.options.rounds > own.rounds && std::ranges::any_of(run.logs, is_own_feed))
