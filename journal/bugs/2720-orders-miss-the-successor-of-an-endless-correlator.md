@@ -6,6 +6,6 @@
 
 **Fix.** A guest notes the run that it came after. While it is under way, `operate` refuses orders for that run without `--this-run-only`.
 
-**What is left.** `operate` looks for a successor once a second, so an order that is given during the very submission reaches only the first.
+An order that was given during the very submission still reached only the first, until [2858](2858-order-during-a-submission-is-lost.md).
 
 **Test.** `radio/tests/system/correlator/next_correlator_inherits_orders.py endless`.

@@ -9,6 +9,7 @@ To inherit the values was the other way. But a graph's delays also come from its
 
 **A wrong guess.** The check of [2970](2970-inherited-orders-replace-a-file.md) compares two files' values as written, so it seemed that it might bar the way out once the old run had had logged orders too. It does not: `submit --orders` and `correlator --orders` write the same values.
 
-**What is left.** With no `--after`, or under `replay --graph`, a graph means what it says, and the old run's first values do not go on.
+**It was left for a guest with no `--after`, and for `replay --graph`.** Both now make the same check; see [the rule](../observatory/between-runs-by-name.md). The first has `--after none` as its way out, and the second a file that resets the value.
+A run that follows no guest of the same host has no predecessor, and means what its graph says.
 
-**Tests.** `inherited_orders_test.cpp`, `first_orders_test.py`.
+**Tests.** `inherited_orders_test.cpp`, `next_run_test.cpp`, `first_orders_test.py`.

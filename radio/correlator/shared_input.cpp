@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "graph/section.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/recording.hpp"
 
@@ -48,42 +49,55 @@ void check_boards(const Correlator& guest, const Correlator& host) {
   }
 }
 
-// The words that set a feed's source apart from the others', such as its address; and a place in that feed's frames.
-using StreamLane = std::pair<std::set<std::string>, std::size_t>;
+// A feed's source, by the words of its command.
+struct SourcedFeed {
+  std::vector<std::string> inputs;
+  std::set<std::string> words;
+  std::set<std::string> marks;  // Those that set it apart from other feeds' sources, such as its address.
 
-// The inputs that each lane supplies. There are several if their sources are all alike.
-std::map<StreamLane, std::set<std::string>> inputs_by_lane(const Graph& recording) {
+  bool has_stream_of(const SourcedFeed& other) const {
+    return std::ranges::includes(words, other.marks) && std::ranges::includes(other.words, marks);
+  }
+};
+
+std::vector<SourcedFeed> sourced_feeds(const Graph& recording) {
   const auto inputs = inputs_by_feed(Correlator::in(recording));
-  std::map<std::string, std::set<std::string>> words_by_feed;
+  std::vector<SourcedFeed> feeds;
   std::map<std::string, std::size_t> feeds_with;
-  for (const auto& [log, source] : recording.sources) {
-    const std::string& feed = recording.log(log).name;
-    if (!inputs.contains(feed)) continue;
-    std::istringstream command(source.command);
-    for (std::string word; command >> word;) feeds_with[word] += words_by_feed[feed].insert(word).second ? 1 : 0;
+  // A graph that was fetched from a cluster has its sources only in its text.
+  for (const Section& node : Section::parse(recording.text, recording.name).tables("node")) {
+    const char* key = node.has("receiver") ? "receiver" : "source";
+    if (!inputs.contains(node.text("name")) || !node.has(key)) continue;
+    std::istringstream command(node.text(key));
+    feeds.push_back({inputs.at(node.text("name")), {std::istream_iterator<std::string>(command), {}}});
+    for (const std::string& word : feeds.back().words) ++feeds_with[word];
   }
-  std::map<StreamLane, std::set<std::string>> lanes;
-  for (auto& [feed, words] : words_by_feed) {
-    std::erase_if(words, [&](const std::string& word) { return feeds_with.at(word) == words_by_feed.size(); });
-    for (std::size_t i = 0; i < inputs.at(feed).size(); ++i) lanes[{words, i}].insert(inputs.at(feed)[i]);
+  for (SourcedFeed& feed : feeds) {
+    feed.marks = feed.words;
+    std::erase_if(feed.marks, [&](const std::string& word) { return feeds_with.at(word) == feeds.size(); });
   }
-  return lanes;
+  return feeds;
 }
 
 // Both recordings listen at once. A stream may get a new name, if the old name goes out of use.
 void check_streams(const Graph& next, const Graph& old) {
-  const auto before = inputs_by_lane(old);
+  const std::vector<SourcedFeed> before = sourced_feeds(old);
   const std::vector<std::string> old_inputs = Correlator::in(old).input_names();
   const std::vector<std::string> next_inputs = Correlator::in(next).input_names();
-  for (const auto& [lane, inputs] : inputs_by_lane(next)) {
-    const auto owners = before.find(lane);
-    if (owners == before.end() || std::ranges::find_first_of(inputs, owners->second) != inputs.end()) continue;
-    const std::string& input = *inputs.begin();
-    const std::string& owner = *owners->second.begin();
-    insist(std::ranges::count(old_inputs, input) + std::ranges::count(next_inputs, owner) == 0,
-           fmt::format("the next recording gives {} the stream that {} has, since --source counts the layout's lines; "
-                       "put each antenna's address in a column of the layout, and write {{address}}",
-                       input, owner));
+  const std::vector<SourcedFeed> after = sourced_feeds(next);
+  for (const SourcedFeed& feed : after) {
+    const auto has_its_stream = [&](const SourcedFeed& other) { return feed.has_stream_of(other); };
+    const auto owner = std::ranges::find_if(before, has_its_stream);
+    // If several have one command, that tells them apart by itself, as with {node}.
+    if (std::ranges::count_if(before, has_its_stream) != 1 || (after.size() > 1 && feed.marks.empty())) continue;
+    for (std::size_t i = 0; i < std::min(feed.inputs.size(), owner->inputs.size()); ++i) {
+      const std::string& input = feed.inputs[i];
+      const std::string& had_it = owner->inputs[i];
+      insist(input == had_it || std::ranges::count(old_inputs, input) + std::ranges::count(next_inputs, had_it) == 0,
+             fmt::format("the next recording gives {} the stream that {} has, since --source counts the layout's "
+                         "lines; put each antenna's address in a column of the layout, and write {{address}}",
+                         input, had_it));
+    }
   }
 }
 

@@ -144,7 +144,6 @@ class Switch {
       throw BadInput(fmt::format("run {} has start = {} and rate = {}; write the next recording with the same",
                                  host_plan_.name, *start_time_of(host_graph_), host_graph_.rate));
     }
-    console_.check_host(graph, host_graph_);
     for (const Pair& guest : guests_) console_.check_host(guest.next.graph, graph);
     for (const RunSummary& run : runs_) {
       if (!is_under_way(run.state) || names_.contains(run.name)) continue;

@@ -51,5 +51,21 @@ TEST_F(AttendantTest, WritesNothingForASilentAntennaAndWaitsForIt) {
   EXPECT_LE(feeds_.logs["control"].acked, 501U);
 }
 
+// Bug: 4611
+TEST_F(AttendantTest, LeavesAGuestsFirstRoundsToTheOperatorUntilTheAntennasGetThere) {
+  for (const Round antennas : {Round{5000}, Round{5001}}) {
+    for (auto& [feed, log] : feeds_.logs) {
+      log.acked = feed == "control" ? 5000 : antennas;
+      log.bytes.resize(log.acked * log.frame_bytes);
+    }
+    Progress progress = feeds_.progress();
+    progress.begins = 5000;
+    attendant_.observe(progress);
+    attendant_.advance();
+    feeds_.deliver();
+    EXPECT_EQ(feeds_.logs["control"].bytes.size() / 64 > 5000, antennas > 5000);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::radio

@@ -1,4 +1,5 @@
 """Several bands in one run, boards of several inputs, and spectra that were made already."""
+# Bug: 4520
 import unittest
 
 import numpy as np
@@ -72,9 +73,10 @@ class Bands(Night):
                 np.testing.assert_array_equal(getattr(seen, column)[1:5], expected, name)
         np.testing.assert_array_equal(self.again().data[1:5], seen.data[1:5])
         self.assertEqual(tidelock("orders", *self.dusk).decode().splitlines()[1:], [
-            "correct ant0_x channels=37-37 gain=0 phase=0", "correct ant0_y phase=40",
-            "correct ant0_y channels=37-37 gain=0 phase=0", "correct ant1_x channels=14-15 gain=0.5 phase=30",
-            "correct ant1_x channels=16-18 gain=0.5 phase=30"])
+            "correct ant0_x channels=37-37 gain=0 phase=0 hz=189888000,189920000", "correct ant0_y phase=40",
+            "correct ant0_y channels=37-37 gain=0 phase=0 hz=189888000,189920000",
+            "correct ant1_x channels=14-15 gain=0.5 phase=30 hz=150176000,150240000",
+            "correct ant1_x channels=16-18 gain=0.5 phase=30 hz=150728000,150824000"])
 
     def test_a_dump_has_a_file_for_each_input_of_a_board_in_each_band(self):
         lanes = self.lanes()
@@ -155,6 +157,11 @@ class Bands(Night):
             done = attempt("correlator", *plain, *ARRAY[8:], *FIELD, *options)
             self.assertEqual(done.returncode, 2, options)
             self.assertIn(words, done.stderr)
+        drifting = self.write("layout", "name east_m north_m up_m rate_ps_s\na 0 0 0 0\nb 9 0 0 20\n")
+        for days, code in (1, 0), (14, 2):
+            done = attempt("correlator", "--layout", drifting, "--site=-26,116", "--start", "2027-01-01T00:00",
+                           "--dut1", 0, *ARRAY[6:], "--channelised", "--days", days)
+            self.assertEqual((done.returncode, "of its flux" in done.stderr), (code, code == 2), done.stderr)
         self.record("dusk", {"board0": bytes(ROUNDS * 4 * 512)}, "--board-inputs", 4)
         for command, words in ((("feed", *self.dusk, "board0", "--vdif"), "boards"),
                                (("recorrelate", *self.dusk, "--antennas", "ant0"), "--antennas"),

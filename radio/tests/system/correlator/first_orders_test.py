@@ -1,4 +1,7 @@
 """Orders that hold from the first round, and `tidelock orders`."""
+# Bug: 3003
+# Bug: 4602
+# Bug: 4603
 import re
 import signal
 import unittest
@@ -11,8 +14,8 @@ from radio_support.scratch import attempt
 from tidelock import radio
 
 ARRAY = "--inputs", 3, "--radius", 0.001, "--integration", 200, "--lead", 0.01
-ORDERS = ("correct ant0 gain=0.5 phase=-30\ncorrect ant1 delay=4e-07 rate=1e-10 from=0\n"
-          "correct ant2 channels=40-47 gain=2 phase=10\n")
+ORDERS = ("correct ant0 gain=0.5 phase=-30\ncorrect ant1 delay=4e-07 rate=1e-10 epoch=2027-01-01T00:00:00\n"
+          "correct ant2 channels=40-47 gain=2 phase=10 hz=149608000,149736000\n")
 
 
 class FirstOrders(Night):
@@ -78,7 +81,7 @@ class FirstOrders(Night):
         self.assertEqual(in_force(), wanted)
 
     def test_submit_and_replay_take_them_as_correlator_does(self):
-        orders = self.write("o", ORDERS.replace("delay=4e-07 rate=1e-10 from=0", "phase=12.5"))
+        orders = self.write("o", ORDERS.replace("delay=4e-07 rate=1e-10 epoch=2027-01-01T00:00:00", "phase=12.5"))
         self.begin(*ARRAY, "--orders", orders)
         self.observe(800, self.noise(800 * SAMPLES), antennas=3)
         wanted = self.read("dusk").data[:2]
@@ -150,15 +153,23 @@ class FirstOrders(Night):
         guest = "submit", self.graph, *self.where, "--feeds-of", "dusk"
         tidelock(*guest, "--name", "core", *orders)
         heir = *guest, "--name", "wide", "--from", 600, "--after", "core"
-        for words in heir, ("switch", *self.where, "--at", "now", "--next", "core", "wide", self.graph):
+        for words in (heir, heir[:-2], ("switch", *self.where, "--at", "now", "--next", "core", "wide", self.graph),
+                      ("replay", *self.where, "--run", "core", "--name", "wide", "--graph", self.graph)):
             done = attempt(*words)
             self.assertEqual(done.returncode, 2)
             self.assertRegex(done.stderr, "began with a gain for ant0.*correlator --orders")
         tidelock("operate", *self.where, "--run", "core", "--now", "logs", input=b"correct ant0 phase=30\n")
+        self.design(*BAND, *ARRAY, *orders)
+        for words, remedy in ((heir[:-2], "--after core"),
+                              (("replay", *self.where, "--run", "core", "--name", "wide", "--graph", self.graph),
+                               "--control")):
+            done = attempt(*words)
+            self.assertEqual(done.returncode, 2)
+            self.assertRegex(done.stderr, f"has had orders.*{remedy}")
         self.design(*BAND, *ARRAY, "--control", *orders)
         tidelock(*heir)
         self.assertRegex(tidelock("orders", *self.where, "--run", "wide").decode(),
-                         "correct ant0 gain=2 phase=30\ncorrect ant1 channels=10-20 gain=0 phase=0\n$")
+                         "correct ant0 gain=2 phase=30\ncorrect ant1 channels=10-20 gain=0 phase=0 hz=149128000,149304000\n$")
 
     def test_a_faulty_line_is_named(self):
         for line, words in (("scan now idle", "schedule"), ("correct ant0 from=5 gain=2", "from="),

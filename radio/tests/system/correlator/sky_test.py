@@ -130,7 +130,8 @@ class Simulated(Scratch):
     def test_settings_that_make_no_sense_are_refused(self):
         for options, remedy in (("--frequency 150", "150e6"), ("--frequency 150 --real", "150e6"), ("--bandwidth 40.96", "40.96e6"),
                                 ("--frequency 10e6", "below 0 Hz"), ("--centre 10,70", "never rises"),
-                                ("--site 116.7,-26.7", "latitude"), ("--centre=-40,200", "declination"), ("--dut1 300", "seconds")):
+                                ("--site 116.7,-26.7", "latitude"), ("--centre=-40,200", "declination"), ("--dut1 300", "seconds"),
+                                ("--dut1 37", "--dut1")):
             done = attempt("correlator", "--inputs", 2, *options.split())
             self.assertEqual((done.returncode, done.stdout), (2, b""), options)
             self.assertIn(remedy, done.stderr)
