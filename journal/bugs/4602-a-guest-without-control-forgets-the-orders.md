@@ -6,6 +6,6 @@
 
 **Cause.** The check for a missing `--after` was made only if the new graph took orders.
 
-**Fix.** It is made for every correlator. See [the rule](../observatory/between-runs-by-name.md).
+**Fix.** It is made for every correlator. A review found that a later guest which was no correlator hid the one with the orders; it is now passed over. See [the rule](../observatory/between-runs-by-name.md).
 
 **Test.** `first_orders_test.py`.

@@ -22,7 +22,7 @@
 | Name a board after its first antenna | It would rename the feeds of stored recordings. |
 | Refuse every replay without `--control` of a run that has it | Most such runs have had no order. So the orders are read, but only if the graph lacks that feed, a first value or room in its rings. |
 
-**Costs.** A second correlator that begins later than a calibrated one needs `--after`, with or without `--control`. `orders` and `ms` parse the graph's file once more, to see what it states.
+**Costs.** A second correlator that begins later than a calibrated one needs `--after`, with or without `--control`. `orders` parses the graph's file once more, to see what it states.
 
 **What is left.** A retuning by part of a channel, or to other channels, is refused while an order by channel lies in the new band. A file written by hand has no `hz=` or `epoch=`, and counts in the graph that it is given to.
 

@@ -75,15 +75,16 @@ std::pair<Round, radio::LoggedOrders> latest_orders(const ClusterLocation& clust
 int print_orders(ClusterLocation cluster) {
   const DescribedRun run = DescribedRun::at(cluster);
   std::ignore = radio::Correlator::in(run.graph);  // It refuses any other graph.
+  const std::vector<radio::Stated> stated = radio::stated_in(run.graph);
   if (!radio::takes_orders(run.graph)) {
-    fmt::print("{}", fmt::join(radio::corrections_in_force(run.graph), ""));
+    fmt::print("{}", fmt::join(radio::corrections_in_force(run.graph, nullptr, 0, stated), ""));
     return 0;
   }
   radio::LoggedOrders logged;
   Round round = 0;
   std::tie(round, logged) = latest_orders(cluster, run);
   fmt::print("# In force at round {}\n{}", round,
-             fmt::join(radio::corrections_in_force(run.graph, &logged, round), ""));
+             fmt::join(radio::corrections_in_force(run.graph, &logged, round, stated), ""));
   const auto is_to_come = [&](const radio::LoggedOrder& order) {
     return order.is_correction() && order.correction().from > round;
   };

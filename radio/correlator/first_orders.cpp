@@ -300,11 +300,12 @@ std::string line_of(const LoggedOrder& order, const Correlator& correlator) {
   return line + (has(Correction::kKeepsRate) ? "\n" : fmt::format(" rate={}\n", given.delay_rate));
 }
 
-std::vector<std::string> corrections_in_force(const Graph& graph, const LoggedOrders* logged, Round round) {
+std::vector<std::string> corrections_in_force(const Graph& graph, const LoggedOrders* logged, Round round,
+                                              std::vector<Stated> stated) {
   Correlator correlator = Correlator::in(graph);
   correlator.gain_channels = correlator.bands() * correlator.transform.channels;
   const Channels channels = {correlator.transform.channels, 0, correlator.taps, correlator.real};
-  const std::vector<Stated> stated = stated_in(graph);
+  stated.resize(graph.nodes.size());
   std::vector<std::string> lines(correlator.inputs.size());
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
     if (graph.nodes[id].stage != "filter_bank") continue;

@@ -27,15 +27,15 @@ std::string obey_from_the_start(const std::string& path, const Order::ReadFile& 
 void read_corrections(const Setup& bank, Design& design);
 
 // By node: the parameters that the graph's file states. A node's own have the defaults filled in.
+// A large graph takes seconds to parse.
 using Stated = std::map<std::string, Value>;
 std::vector<Stated> stated_in(const Graph& graph);
 
-// Lines of `correct` for each value that the graph or an order has set, even to its default, as of that round. They
-// count the graph's own channels, and name their frequencies and a rate's epoch.
-// `logged` is all that the run has had by then, or
-// nothing for those that its stages began with.
-std::vector<std::string> corrections_in_force(const Graph& graph, const LoggedOrders* logged = nullptr,
-                                              Round round = 0);
+// Lines of `correct` for each input that has any, as of that round. They count the graph's own channels, and name their
+// frequencies and a rate's epoch. A value at its default is left out, unless an order has set it or it is `stated`.
+// `logged` is all that the run has had by then, or nothing for those that its stages began with.
+std::vector<std::string> corrections_in_force(const Graph& graph, const LoggedOrders* logged = nullptr, Round round = 0,
+                                              std::vector<Stated> stated = {});
 
 // The line of `correct` that an operator gave, with the round from which it held. Empty if it is for no input here.
 std::string line_of(const LoggedOrder& order, const Correlator& correlator);

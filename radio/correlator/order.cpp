@@ -43,6 +43,11 @@ Order parse_absence(Words words, const Correlator& correlator) {
   return order;
 }
 
+bool suits_made_spectra(const Correlator& correlator, double delay_s) {
+  constexpr double kMostLoss = 0.02;
+  return loss_of_made_spectra(correlator, delay_s) <= loss_of_made_spectra(correlator, 0) + kMostLoss;
+}
+
 // A line that `tidelock orders` printed says which frequencies its channels had in that run.
 void check_frequencies(const std::string& stated, const Correction& correction, const Correlator& correlator) {
   const std::size_t comma = stated.find(',');
@@ -93,7 +98,8 @@ Order parse_correction(Words words, const Correlator& correlator) {
   if (correlator.is_channelised && correction.delay_rate != 0) {  // No ring would flag the input when it got too far.
     const double left_s =
         correlator.observation.lasts_seconds() - static_cast<double>(correction.from) * correlator.round_seconds();
-    check_delay(correlator, 0, correction.delay_s + correction.delay_rate * left_s);
+    insist(suits_made_spectra(correlator, correction.delay_s + correction.delay_rate * left_s),
+           "at that rate, spectra that were made already would lose over 2% of their flux within the graph's --days");
   }
   // Any antenna may be given as much the other way, also after an order for all.
   if (correction.delay_rate != 0) check_fringes(correlator, 2 * correction.delay_rate);
@@ -147,8 +153,7 @@ Order parse_schedule_change(Words words, const Correlator& correlator) {
 // Beyond what its ring holds, a filter bank can only flag the input.
 void check_delay(const Correlator& correlator, std::size_t input, double delay_s) {
   if (correlator.is_channelised) {
-    constexpr double kMostLoss = 0.02;
-    return insist(loss_of_made_spectra(correlator, delay_s) <= loss_of_made_spectra(correlator, 0) + kMostLoss,
+    return insist(suits_made_spectra(correlator, delay_s),
                   "spectra that were made already would lose over 2% of their flux by such a delay");
   }
   const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.transform.channels / 2;

@@ -63,7 +63,8 @@ Graph heir(const Graph& old, const std::string& lines, Graph graph, Round begins
 
 std::string in_force(const Graph& graph, const std::string& lines = "") {
   const LoggedOrders orders = logged(graph, lines);
-  return fmt::format("{}", fmt::join(corrections_in_force(graph, lines.empty() ? nullptr : &orders, 20), ""));
+  return fmt::format(
+      "{}", fmt::join(corrections_in_force(graph, lines.empty() ? nullptr : &orders, 20, stated_in(graph)), ""));
 }
 
 template <class Attempt>

@@ -74,7 +74,8 @@ class Predecessor {
   Graph graph_;
 };
 
-// Only the last to begin counts: it has either inherited the orders of those before it, or was told not to.
+// Only the last of its family to begin counts: it has either inherited the orders of those before it, or was told not
+// to.
 void refuse_to_forget(const ClusterLocation& cluster, const Graph& graph, const RunOptions& options) {
   ClusterLocation of_host = cluster;
   of_host.run = {options.guest->host_name, options.guest->host};
@@ -86,13 +87,15 @@ void refuse_to_forget(const ClusterLocation& cluster, const Graph& graph, const 
   const auto is_younger = [&](const RunSummary& run) { return run.submitted_at >= since; };
   std::vector<Status> earlier = statuses_of(session, is_younger, ClientSession::kPatience);
   std::erase_if(earlier, [&](const Status& run) { return !follows(options, run.options); });
-  Round latest = 0;
-  for (const Status& run : earlier) latest = std::max(latest, run.options.guest->from);
-  for (const Status& run : earlier) {
-    if (run.options.guest->from < latest) continue;
-    Predecessor predecessor(cluster, run.name);
-    for (const Handover* handover : Handover::all()) {
-      if (!handover->is_of_family(graph)) continue;
+  std::ranges::sort(earlier, std::greater(), [](const Status& run) { return run.options.guest->from; });
+  for (const Handover* handover : Handover::all()) {
+    if (!handover->is_of_family(graph)) continue;
+    Round latest = 0;
+    for (const Status& run : earlier) {
+      if (run.options.guest->from < latest) break;
+      Predecessor predecessor(cluster, run.name);
+      if (!handover->is_of_family(predecessor.graph())) continue;
+      latest = run.options.guest->from;
       if (predecessor.orders(*handover).empty()) {
         handover->inherit(predecessor.graph(), {}, options.guest->begins(), graph);  // What it began with.
         continue;

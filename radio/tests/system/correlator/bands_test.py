@@ -131,7 +131,7 @@ class Bands(Night):
         header = "name east_m north_m up_m delay_s rate_s_s"
         layout = self.write("layout", f"{header}\na 0 0 0 0 0\nb 0 0 0 {late_s} {rate}")
         self.design("--layout", layout, "--site=-26,116", "--start", "2027-01-01T00:00", "--dut1", 0, *ARRAY[6:],
-                    *FIELD, "--channelised")
+                    *FIELD, "--channelised", "--most-delay-loss", 100)  # Within days that rate would cost it all.
         frames = [np.clip(np.rint(each.view(float)), -128, 127).astype(np.int8).tobytes() for each in spectra]
         seen = radio.decode(self.graph, self.correlate(frames, ROUNDS), plain_weights=True)
         coherence = seen.between("a", "b") / np.sqrt(seen.between("a", "a") * seen.between("b", "b"))

@@ -2,6 +2,7 @@
 # Bug: 3003
 # Bug: 4602
 # Bug: 4603
+# Bug: 4627
 import re
 import signal
 import unittest
@@ -76,6 +77,8 @@ class FirstOrders(Night):
             return {run: re.findall("(?m)^correct.*", radio.orders(cluster, run=run)) for run in wanted}
 
         self.assertEqual(in_force(), wanted)
+        done = attempt("submit", self.graph, *self.where, "--name", "heir", "--feeds-of", "dusk", "--after", "late")
+        self.assertEqual((done.returncode, "late is a replay" in done.stderr), (2, True), done.stderr)
         self.night.process.send_signal(signal.SIGINT)
         self.night.finish()
         self.assertEqual(in_force(), wanted)
@@ -159,6 +162,9 @@ class FirstOrders(Night):
             self.assertEqual(done.returncode, 2)
             self.assertRegex(done.stderr, "began with a gain for ant0.*correlator --orders")
         tidelock("operate", *self.where, "--run", "core", "--now", "logs", input=b"correct ant0 phase=30\n")
+        copy = self.write("copy.toml", 'node = [{ name = "ant0", stage = "input", frame = 4096 }]\n'
+                                       'output = [{ name = "copy", from = "ant0", frame = 4096 }]\n')
+        tidelock("submit", copy, *guest[2:], "--name", "no-correlator", "--from", 300)
         self.design(*BAND, *ARRAY, *orders)
         for words, remedy in ((heir[:-2], "--after core"),
                               (("replay", *self.where, "--run", "core", "--name", "wide", "--graph", self.graph),
@@ -169,7 +175,8 @@ class FirstOrders(Night):
         self.design(*BAND, *ARRAY, "--control", *orders)
         tidelock(*heir)
         self.assertRegex(tidelock("orders", *self.where, "--run", "wide").decode(),
-                         "correct ant0 gain=2 phase=30\ncorrect ant1 channels=10-20 gain=0 phase=0 hz=149128000,149304000\n$")
+                         "correct ant0 gain=2 phase=30\n"
+                         "correct ant1 channels=10-20 gain=0 phase=0 hz=149128000,149304000\n$")
 
     def test_a_faulty_line_is_named(self):
         for line, words in (("scan now idle", "schedule"), ("correct ant0 from=5 gain=2", "from="),
