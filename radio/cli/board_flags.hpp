@@ -19,7 +19,13 @@ struct BoardFlags {
 
 // For --format: vdif, spead, or a plugin's file.
 CLI::Validator is_packet_format();
-// It stays loaded. Throws BadInput.
+// It stays loaded. Throws BadInput, also if it is not the graph's build, or if the cluster has started this process and
+// another user could change the file.
 const radio::PacketFormat& load_packet_format(const std::string& path);
+
+// A receiver that the cluster starts is not given the graph. So its command begins with what else it must know: whether
+// its feed is of spectra, and the hash of its packet plugin, if this machine has that file.
+std::string with_source_settings(const std::string& command, bool is_channelised);
+bool is_source_of_spectra();
 
 }  // namespace tidelock::cli

@@ -8,6 +8,7 @@
 #include "linux/graph/load_graph.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
+#include "radio/cli/board_flags.hpp"
 #include "radio/cli/product_flags.hpp"
 #include "radio/correlator/angles.hpp"
 #include "radio/correlator/correlator.hpp"
@@ -219,6 +220,7 @@ int print_graph(const Options& options) {
   const Catalog catalog = plan_stages(options, design);
   const std::string refusal = why_receiver_is_refused(Source::from_command(design.source));
   radio::insist(refusal.empty(), refusal);
+  design.source = with_source_settings(design.source, design.is_channelised);
   radio::insist(!options.record || options.orders.empty(), "a recording takes no orders; give them to its guests");
   if (options.record) return fmt::print("{}", radio::write_recording(design)), 0;
   const Graph graph = options.products.write(design, catalog);

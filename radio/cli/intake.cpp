@@ -29,7 +29,7 @@ Intake::Intake(const PacketFlags& flags, bool logs) : flags_(flags) {
   if (flags.listen.empty() && flags.pcap.empty()) throw BadInput("say where the packets are, with --listen or --pcap");
   lacks_declaration_ = logs && !flags.declaration().names_its_senders();
   if (flags.pcap.empty()) {
-    listeners_.emplace(flags.listen, flags.interface);
+    listeners_.emplace(flags.listen, flags.interface, flags.declaration().senders);
     return;
   }
   if (file_.emplace(flags.pcap).can_be_read_twice()) lacks_declaration_ = false;
@@ -214,16 +214,14 @@ nlohmann::ordered_json Intake::counts() const {
   if (listeners_) {
     for (const UdpListener& socket : listeners_->sockets()) drops += socket.drops();
   }
-  return {{"taken", tally.taken},
-          {"missing", tally.missing},
-          {"invalid", tally.invalid},
-          {"overflowed", tally.overflowed},
-          {"stale", tally.stale},
-          {"early", tally.early},
-          {"before", tally.before},
-          {"foreign", tally.foreign},
-          {"malformed", tally.malformed},
-          {"dropped_by_kernel", drops},
+  const auto packets = [&](std::uint64_t parts) {
+    return radio::divide_up(parts, receiver_->selector().format().parts_of_a_packet());
+  };
+  return {{"taken", packets(tally.taken)},       {"missing", packets(tally.missing)},
+          {"invalid", packets(tally.invalid)},   {"overflowed", packets(tally.overflowed)},
+          {"stale", packets(tally.stale)},       {"early", packets(tally.early)},
+          {"before", packets(tally.before)},     {"foreign", tally.foreign},
+          {"malformed", tally.malformed},        {"dropped_by_kernel", drops},
           {"saturated_samples", tally.saturated}};
 }
 

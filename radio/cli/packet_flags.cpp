@@ -26,12 +26,32 @@ std::uint64_t samples_since(const std::string& time, std::int64_t start, std::ui
          std::llround(fraction * static_cast<double>(sample_rate));
 }
 
+// Those that would choose other samples, or change them. The rest only waive checks that the format has not got.
+void refuse_options_of_other_formats(const PacketFlags& flags) {
+  const auto refuse = [&](bool is_given, const char* option, const char* format) {
+    if (is_given && flags.format != format)
+      throw BadInput(fmt::format("{} is only for --format {}; leave it out", option, format));
+  };
+  const radio::VdifChoice& vdif = flags.vdif.options.choice;
+  refuse(vdif.thread != 0, "--thread", "vdif");
+  refuse(vdif.channel != 0, "--channel", "vdif");
+  refuse(vdif.twos_complement, "--twos-complement", "vdif");
+  refuse(vdif.symmetric, "--symmetric", "vdif");
+  refuse(vdif.lower_sideband == true, "--sideband lower", "vdif");
+  refuse(vdif.band_edge, "--band-edge", "vdif");
+  const radio::MeerkatOptions& spead = flags.meerkat;
+  refuse(spead.polarisation != 0, "--polarisation", "spead");
+  refuse(spead.shift != radio::MeerkatOptions().shift, "--shift", "spead");
+  refuse(spead.wide, "--wide", "spead");
+  refuse(spead.first_sample.has_value(), "--first-sample", "spead");
+  refuse(!flags.sync_time.empty(), "--sync-time", "spead");
+}
+
 radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::VdifOptions& stream) {
   if (stream.choice.real == false)
     throw BadInput("a MeerKAT digitiser's samples are real; write the graph with --real");
   if (stream.choice.real && flags.meerkat.wide)
     throw BadInput("a correlator takes samples of 8 bits; leave out --wide");
-  if (stream.choice.lower_sideband == true) throw BadInput("only VDIF can be turned over; leave out --sideband");
   radio::MeerkatOptions options = flags.meerkat;
   if (flags.sync_time.empty()) return options;
   if (!stream.start) throw BadInput("--sync-time needs the time of round 0; give --start");
@@ -130,6 +150,7 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
 }
 
 std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(radio::VdifOptions stream, bool logged) const {
+  refuse_options_of_other_formats(*this);
   const Round from = stream.from;
   const std::size_t round_bytes = stream.round_bytes;
   if (stream.sample_rate == 0 && format == "spead") stream.sample_rate = kMeerkatSampleRate;

@@ -1,8 +1,6 @@
 // A receiver that knows only its job, and writes only its stream.
 #include <sys/prctl.h>
 
-#include <cmath>
-
 #include "linux/streams/stream_places.hpp"
 #include "linux/streams/stream_texts.hpp"
 #include "radio/cli/receive.hpp"
@@ -17,9 +15,9 @@ radio::VdifOptions stream_of(const PacketFlags& flags, const StreamJob& job) {
   radio::VdifOptions stream = flags.vdif.resolve({}, 0, job.frame_bytes);
   if (job.real) stream.choice.real = job.real;
   if (!stream.start) stream.start = job.start;
-  if (stream.sample_rate != 0 || !job.real) return stream;
-  stream.samples_per_s = job.rate * job.frame_bytes / static_cast<double>(stream.shape.lanes() * sizeof(radio::Sample));
-  stream.sample_rate = std::llround(stream.samples_per_s * (*job.real ? 2 : 1));
+  if (job.real && job.rate > 0)
+    take_rate_of_graph(stream,
+                       job.rate * job.frame_bytes / static_cast<double>(stream.shape.lanes() * sizeof(radio::Sample)));
   return stream;
 }
 

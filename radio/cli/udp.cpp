@@ -37,6 +37,22 @@ bool is_group(const SocketAddress& address) {
   return is_ipv4(address) ? first >> 4 == 14 : first == 0xFF;
 }
 
+// Routers ignore a join of 232.0.0.0/8 or ff3x::/32 that names no source: RFC 4607.
+bool is_source_specific(const SocketAddress& group) {
+  const std::uint64_t prefix = radio::big_endian(host_in(group.storage), 0, 4);
+  return is_ipv4(group) ? prefix >> 24 == 232 : (prefix & 0xFFF0FFFF) == 0xFF300000;
+}
+
+std::vector<sockaddr_storage> sources_of(const SocketAddress& group, const std::vector<radio::IpAddress>& senders) {
+  std::vector<sockaddr_storage> sources;
+  if (!is_source_specific(group) || std::ranges::any_of(senders, &radio::IpAddress::is_any)) return sources;
+  for (const radio::IpAddress& sender : senders) {
+    const SocketAddress source = find(HostPort{sender.text()}.text());
+    if (is_ipv4(source) == is_ipv4(group)) sources.push_back(source.storage);
+  }
+  return sources;
+}
+
 std::uint32_t index_of(const std::string& interface) {
   const std::uint32_t index = if_nametoindex(interface.c_str());
   if (index == 0 && !interface.empty()) throw BadInput(fmt::format("this host has no interface '{}'", interface));
@@ -112,7 +128,13 @@ std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
   return addresses;
 }
 
-UdpListener::UdpListener(const Address& address, const std::string& interface) : interface_(interface) {
+int UdpListener::change_membership(int change, const auto& request) const {
+  return set(socket_, group_->gr_group.ss_family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6, change, request);
+}
+
+UdpListener::UdpListener(const Address& address, const std::string& interface,
+                         const std::vector<radio::IpAddress>& senders)
+    : interface_(interface) {
   SocketAddress local = find(address);
   socket_ = open_for(local);
   if (set(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kWantedBufferBytes) < 0)
@@ -132,15 +154,20 @@ UdpListener::UdpListener(const Address& address, const std::string& interface) :
       scope = group.gr_interface = std::max(scope, group.gr_interface);
     }
     group_ = group;
-    or_fail(change_membership(MCAST_JOIN_GROUP), "join " + address);
+    sources_ = sources_of(local, senders);
+    if (!join()) or_fail(-1, "join " + address);
   }
   or_fail(bind(fd(), local.get(), local.size), "listen on " + address);
   port_ = local_port(socket_);
   address_ = HostPort{HostPort::parse(address)->host, port_}.text();
 }
 
-int UdpListener::change_membership(int change) const {
-  return set(socket_, group_->gr_group.ss_family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6, change, *group_);
+bool UdpListener::join() const {
+  if (sources_.empty()) return change_membership(MCAST_JOIN_GROUP, *group_) == 0 || errno == EADDRINUSE;
+  return std::ranges::all_of(sources_, [&](const sockaddr_storage& source) {
+    const group_source_req request{group_->gr_interface, group_->gr_group, source};
+    return change_membership(MCAST_JOIN_SOURCE_GROUP, request) == 0 || errno == EADDRNOTAVAIL;
+  });
 }
 
 // An interface that is deleted forgets its groups, though the socket does not. The next may have the same index.
@@ -150,7 +177,7 @@ bool UdpListener::rejoin() {
     ifreq request{};
     interface_.copy(request.ifr_name, IFNAMSIZ - 1);
     const auto index = static_cast<std::uint32_t>(ioctl(fd(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0);
-    if (index != group_->gr_interface) change_membership(MCAST_LEAVE_GROUP);
+    if (index != group_->gr_interface) change_membership(MCAST_LEAVE_GROUP, *group_);
     group_->gr_interface = index;
     if (index == 0 || ioctl(fd(), SIOCGIFFLAGS, &request) < 0 || (request.ifr_flags & IFF_RUNNING) == 0) return false;
   }
@@ -160,7 +187,7 @@ bool UdpListener::rejoin() {
   getsockopt(fd(), SOL_SOCKET, SO_BINDTOIFINDEX, &bound, &size);
   if (std::array<char, IFNAMSIZ> name{}; bound != 0 && if_indextoname(bound, name.data()) == nullptr)
     or_fail(-1, "listen on " + address_);
-  if (change_membership(MCAST_JOIN_GROUP) == 0 || errno == EADDRINUSE) return true;
+  if (join()) return true;
   if (errno == ENOBUFS) or_fail(-1, "join " + address_);
   return false;
 }
@@ -206,8 +233,9 @@ void UdpListener::read(const Loop& loop) {
   unread_ = std::span(datagrams_).first(count);
 }
 
-UdpListeners::UdpListeners(const std::string& addresses, const std::string& interface) {
-  for (const Address& address : each_address_in(addresses)) sockets_.emplace_back(address, interface);
+UdpListeners::UdpListeners(const std::string& addresses, const std::string& interface,
+                           const std::vector<radio::IpAddress>& senders) {
+  for (const Address& address : each_address_in(addresses)) sockets_.emplace_back(address, interface, senders);
 }
 
 bool UdpListeners::rejoin() {

@@ -22,8 +22,9 @@ std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list);  // As
 
 class UdpListener {
  public:
-  // A group is joined on `interface`, or else on the one that the routing table gives.
-  UdpListener(const Address& address, const std::string& interface);
+  // A group is joined on `interface`, or else on the one that the routing table gives. A source-specific one is
+  // joined for each of `senders`.
+  UdpListener(const Address& address, const std::string& interface, const std::vector<radio::IpAddress>& senders = {});
 
   int fd() const { return socket_.get(); }
   const Address& address() const { return address_; }
@@ -46,12 +47,14 @@ class UdpListener {
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
-  int change_membership(int change) const;
+  int change_membership(int change, const auto& request) const;
+  bool join() const;  // False, with errno set, unless it is a member afterwards.
   void read(const Loop& loop);
   std::uint32_t memory_figure(std::size_t index) const;
 
   std::string interface_;
   std::optional<group_req> group_;
+  std::vector<sockaddr_storage> sources_;  // Of that group, or none for any.
   Fd socket_;
   Address address_;
   std::uint16_t port_ = 0;
@@ -66,7 +69,8 @@ class UdpListener {
 // All of a stream's addresses, as if they were one socket.
 class UdpListeners {
  public:
-  UdpListeners(const std::string& addresses, const std::string& interface);
+  UdpListeners(const std::string& addresses, const std::string& interface,
+               const std::vector<radio::IpAddress>& senders);
 
   const std::list<UdpListener>& sockets() const { return sockets_; }
   bool rejoin();

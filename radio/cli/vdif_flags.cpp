@@ -1,5 +1,7 @@
 #include "radio/cli/vdif_flags.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "cli/command.hpp"
@@ -7,6 +9,29 @@
 #include "radio/correlator/utc.hpp"
 
 namespace tidelock::cli {
+namespace {
+
+void check_options_for_spectra(const radio::VdifChoice& choice) {
+  if (choice.lower_sideband == true || choice.band_edge) {
+    throw BadInput(
+        "--sideband lower and --band-edge are for voltages, and the graph is --channelised; have the spectra sent in "
+        "rising order of frequency, or put them in that order with a packet plugin");
+  }
+}
+
+}  // namespace
+
+void take_rate_of_graph(radio::VdifOptions& stream, double samples_per_s) {
+  const std::uint64_t rate = std::llround(samples_per_s * (stream.choice.real == true ? 2 : 1));
+  if (stream.sample_rate != 0 && stream.sample_rate != rate) {
+    throw BadInput(fmt::format(
+        "--sample-rate {} contradicts the graph, which counts {} samples a second; leave it out, or write the "
+        "correlator with another --bandwidth. Spectra must come as the samples of one VDIF channel",
+        stream.sample_rate, rate));
+  }
+  stream.sample_rate = rate;
+  stream.samples_per_s = samples_per_s;
+}
 
 CLI::Validator as_whole_hertz() {
   const auto rewrite = [](std::string& text) {
@@ -35,7 +60,7 @@ std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
       app.add_flag("--trust-rate", options.trusts_rate, "The sample rate is right, wherever the frame numbers end"),
       app.add_flag("--ignore-extended", options.choice.ignore_extended,
                    "The extended headers are wrong; do not read them"),
-      app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's")
+      app.add_option("--sample-rate", options.sample_rate, "Of one channel, if no correlator says")
           ->transform(as_whole_hertz()),
       app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
       app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")
@@ -50,15 +75,15 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
   resolved.round_bytes = round_bytes;
   resolved.shape = board.resolve(graph);
   if (!start.empty()) resolved.start = radio::parse_utc(start);
+  if (is_source_of_spectra()) check_options_for_spectra(options.choice);
   if (!radio::Correlator::is_in(graph)) return resolved;
 
   const auto correlator = radio::Correlator::in(graph);
   resolved.choice.real = correlator.real;
   if (correlator.flag_silent_s > 0) resolved.flag_silent = from_seconds(correlator.flag_silent_s);
   if (!resolved.start) resolved.start = correlator.observation.start;
-  if (resolved.sample_rate == 0) resolved.samples_per_s = correlator.observation.bandwidth_hz;
-  if (resolved.sample_rate == 0)
-    resolved.sample_rate = std::llround(correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1));
+  if (correlator.is_channelised) check_options_for_spectra(options.choice);
+  take_rate_of_graph(resolved, correlator.observation.bandwidth_hz);
   return resolved;
 }
 

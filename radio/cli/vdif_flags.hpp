@@ -11,6 +11,10 @@ namespace tidelock::cli {
 // Takes a whole number that is written as a frequency is, such as 2.048e6.
 CLI::Validator as_whole_hertz();
 
+// Gives a stream the rate of its graph, in complex samples or pairs of real ones. `stream.choice.real` must be set.
+// Throws BadInput if --sample-rate says otherwise.
+void take_rate_of_graph(radio::VdifOptions& stream, double samples_per_s);
+
 // Must stay where it is from add_to() until the options are parsed.
 struct VdifFlags {
   radio::VdifOptions options;

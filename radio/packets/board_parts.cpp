@@ -68,12 +68,14 @@ Samples BoardParts::cut(const Payload& payload, Position first_sample, Samples p
       const std::size_t lane =
           (payload.first_band + band - shape_.first_band) * shape_.inputs + payload.first_input - shape_.first_input;
       Samples& part = parts_.emplace_back(packet);
+      part.is_first_part = at == 0;
       part.position =
           (first_sample + static_cast<Position>(sample)) * static_cast<Position>(shape_.lanes() * sizeof(Sample)) +
           static_cast<Position>(lane * block_bytes);
       if (!values.empty()) part.values = values.slice(at, packet.size);
     }
   }
+  count_ = parts_.size();
   return next();
 }
 

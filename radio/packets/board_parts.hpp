@@ -21,12 +21,14 @@ class BoardParts {
   Samples cut(const Payload& payload, Position first_sample, Samples packet);
   bool has_more() const { return !parts_.empty(); }
   Samples next();
+  std::size_t count() const { return count_; }  // Of the last packet's parts.
 
  private:
   Buffer by_block(const Payload& payload, const Buffer& values) const;
 
   Shape shape_;
   std::deque<Samples> parts_;
+  std::size_t count_ = 1;
 };
 
 }  // namespace tidelock::radio

@@ -8,7 +8,7 @@
 #include "core/types.hpp"
 #include "radio/packets/address.hpp"
 #include "radio/vdif/position.hpp"
-#include "radio/vdif/rate_proof.hpp"
+#include "radio/vdif/rate_proofs.hpp"
 
 namespace tidelock::radio {
 
@@ -35,12 +35,14 @@ struct Samples {
   Origin origin;
   std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
   Position wrap = 0;              // If the stamps wrap, it may lie any number of these further on.
-  std::int64_t second = 0;        // As its format's RateProof knows it.
+  std::int64_t second = 0;        // As its format's RateProofs know these two.
+  std::uint32_t thread = 0;
+  bool is_first_part = true;  // Of its packet.
 
   Position end() const { return position + size; }
 };
 
-// What became of the packets so far. A SPEAD heap counts as one.
+// What became of the packets so far. A SPEAD heap counts as one. The first seven counts are of a board's parts.
 struct Tally {
   std::uint64_t taken = 0;
   std::uint64_t missing = 0;     // Never came, or came too late. These three are flagged.
@@ -71,11 +73,14 @@ class Depacketiser {
   // A board's packet may belong in several places of the feed. take() then gives only the first part.
   virtual bool has_more_parts() const { return false; }
   virtual Samples next_part() { return {}; }
+  virtual std::size_t parts_of_a_packet() const { return 1; }  // Of the last one.
+  virtual std::size_t lanes() const { return 1; }
   virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
-  // If its headers may leave the sample rate or the coding open.
-  virtual const RateProof* rate_proof() const { return nullptr; }
-  virtual const CodingCheck* coding_check() const { return nullptr; }
+  virtual const RateProofs* rate_proofs() const { return nullptr; }  // If its headers may leave the sample rate open.
+  // Some options, such as the coding, can be held only against several packets. The second says which is wrong, if any.
+  virtual bool awaits_more() const { return false; }
+  virtual std::string_view misfit() const { return {}; }
   virtual bool has_begun_more() const { return false; }  // It has part of something later than all that it gave.
   void keep_to(std::optional<std::uint64_t> station) { station_ = station; }
 

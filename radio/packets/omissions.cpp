@@ -27,6 +27,7 @@ void Omissions::note_cut(const Datagram& start, std::size_t whole_bytes) {
 void Omissions::note(const Datagram& datagram, Position weight) {
   if (unread_.size() == kMostRoutes) unread_.clear();
   unread_[{datagram.sender, datagram.destination}] += weight;
+  read_since_ = 0;
 }
 
 bool Omissions::has_unread_of(const Origin& origin) const {
@@ -42,7 +43,7 @@ void Omissions::note_read(const Samples& samples) {
   const Rounds bytes = bytes_of(samples);
   if (bytes.first > 0 && has_unread_of(samples.origin))
     suspected_.add({last_origin_ ? last_end_ : bytes.first - 1, bytes.first});
-  unread_.clear();
+  if (samples.is_first_part && ++read_since_ >= selector_.format().lanes()) unread_.clear();
   read_.add(bytes);
   last_origin_ = samples.origin;
   last_end_ = bytes.end;

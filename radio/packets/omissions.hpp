@@ -26,7 +26,9 @@ class Omissions {
   bool has_unread_of(const Origin& origin) const;
 
   const Selector& selector_;
-  std::map<std::pair<IpAddress, UdpAddress>, Position> unread_;  // Since the last that was read.
+  std::map<std::pair<IpAddress, UdpAddress>, Position>
+      unread_;                  // In a row, but for a packet of each of a board's other lanes.
+  std::size_t read_since_ = 0;  // Packets, since the last of those.
   std::optional<Origin> last_origin_;
   Round last_end_ = 0;
   RoundSet read_;  // By bytes, as is the next.

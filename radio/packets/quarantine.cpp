@@ -38,10 +38,8 @@ void Quarantine::advance(Time now) {
 }
 
 bool Quarantine::awaits_judgement() const {
-  const RateProof* proof = selector_.format().rate_proof();
-  const CodingCheck* coding = selector_.format().coding_check();
-  return !oldest().empty() && (proof == nullptr || !proof->has_refused()) &&
-         (coding == nullptr || coding->misfit().empty());
+  const RateProofs* proofs = selector_.format().rate_proofs();
+  return !oldest().empty() && (proofs == nullptr || !proofs->has_refused()) && selector_.format().misfit().empty();
 }
 
 void Quarantine::await_proof(Packet packet) {
@@ -61,7 +59,8 @@ void Quarantine::release_unrivalled() {
 }
 
 void Quarantine::drop(std::deque<Packet>& packets) {
-  tally_.foreign += std::ranges::count_if(packets, [](const Packet& packet) { return packet.samples.has_value(); });
+  tally_.foreign += std::ranges::count_if(
+      packets, [](const Packet& packet) { return packet.samples && packet.samples->is_first_part; });
   packets.clear();
 }
 
@@ -71,24 +70,24 @@ void Quarantine::release(Outlook outlook) {
   const Depacketiser& format = selector_.format();
   is_opening_ &= outlook == Outlook::flowing && unproven_.size() < kOpeningPackets &&
                  unproven_.back().arrival - unproven_.front().arrival < kOutage;
-  const RateProof* proof = format.rate_proof();
-  std::optional<RateProof> ended;
-  if (proof != nullptr && (outlook == Outlook::ended || (outlook == Outlook::paused && !proof->may_be_lower())))
-    proof = &ended.emplace(proof->ended());
-  const CodingCheck* coding = format.coding_check();
-  const bool all_wait = is_opening_ || (coding != nullptr && coding->awaits_more() && outlook == Outlook::flowing);
+  const RateProofs* proofs = format.rate_proofs();
+  std::optional<RateProofs> ended;
+  if (proofs != nullptr && (outlook == Outlook::ended || (outlook == Outlook::paused && !proofs->may_be_lower())))
+    proofs = &ended.emplace(proofs->ended());
+  const bool all_wait = is_opening_ || (format.awaits_more() && outlook == Outlook::flowing);
   // A second goes into the backlog at once, and may overrun a hold that was not yet used up.
   const bool may_overrun = backlog_.bytes() < sequencer_.hold_bytes();
   while (!unproven_.empty() && !all_wait) {
     const std::optional<Samples>& next = unproven_.front().samples;
-    const RateVerdict verdict = proof != nullptr && next ? proof->verdict(next->second) : RateVerdict::proven;
+    const RateProof* proof = proofs != nullptr && next ? &proofs->of(next->thread) : nullptr;
+    const RateVerdict verdict = proof != nullptr ? proof->verdict(next->second) : RateVerdict::proven;
     if (verdict == RateVerdict::waits || (verdict == RateVerdict::refused && outlook == Outlook::paused)) break;
     Packet packet = std::move(unproven_.front());
     unproven_.pop_front();
     if (verdict == RateVerdict::refused) {
       refuse(*packet.samples, proof->misfit());
-    } else if (packet.samples && coding != nullptr && !coding->misfit().empty()) {
-      refuse(*packet.samples, coding->misfit());
+    } else if (packet.samples && !format.misfit().empty()) {
+      refuse(*packet.samples, format.misfit());
     } else {
       if (packet.samples && may_overrun && backlog_.bytes() + packet.samples->size > sequencer_.hold_bytes())
         backlog_.add_room(packet.samples->size);
@@ -104,11 +103,11 @@ void Quarantine::pass_on(Packet packet) {
   if (packet.samples) sequencer_.add(std::move(*packet.samples), packet.arrival);
 }
 
-void Quarantine::refuse(const Samples& samples, const std::string& misfit) {
-  tally_.leave_out(&Tally::malformed, misfit);
+void Quarantine::refuse(const Samples& samples, std::string_view misfit) {
+  if (samples.is_first_part) tally_.leave_out(&Tally::malformed, std::string(misfit));
   if (is_live_ || !sequencer_.wants(samples)) return;
   unproven_.clear();
-  throw BadInput("the capture does not fit: " + misfit);
+  throw BadInput("the capture does not fit: " + std::string(misfit));
 }
 
 }  // namespace tidelock::radio

@@ -50,7 +50,7 @@ class Quarantine {
   void drop(std::deque<Packet>& packets);
   void release(Outlook outlook);
   void pass_on(Packet packet);
-  void refuse(const Samples& samples, const std::string& misfit);
+  void refuse(const Samples& samples, std::string_view misfit);
 
   bool is_live_;
   bool is_opening_;  // The first packets wait for a rival.

@@ -47,11 +47,12 @@ std::optional<Samples> Selector::judge(std::optional<Samples> samples, Tally& ta
   disputed_.reset();
   if (!samples) return {};
   Heard& heard = note_origin(samples->origin);
-  ++heard.packets;
+  if (samples->is_first_part) ++heard.packets;
   if (rivalry_.contradicts(samples->position, samples->values.view(), reached_, heard.source))
     disputed_ = samples->position;
   if (!disputed_ || !has_two_streams()) return samples;
   has_heard_several_ = true;
+  if (!samples->is_first_part) return {};
   return tally.leave_out(
       &Tally::foreign,
       has_heard_one_origin()

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "radio/packets/sequencer.hpp"
+
 namespace tidelock::radio {
 namespace {
 
@@ -44,8 +46,34 @@ bool VdifDepacketiser::is_of_the_feed(const VdifHeader& header) const {
   return header.thread >= first && std::size_t{header.thread - first} * header.format.channels < options_.shape.lanes();
 }
 
-std::optional<Samples> VdifDepacketiser::cut_for_board(const VdifHeader& header, ByteView codes, Samples packet,
-                                                       Tally& tally) {
+bool VdifDepacketiser::is_all_invalid(const VdifFormat& format, const VdifExtension& extension) const {
+  if (lanes() == 1) return extension.marks_invalid(options_.choice.channel);
+  for (std::uint32_t channel = 0; channel < format.channels; ++channel) {
+    if (!extension.marks_invalid(channel)) return false;
+  }
+  return true;
+}
+
+// --sideband lower spares the threads whose headers say upper. It is refused if that is all of them.
+void VdifDepacketiser::choose_sideband(const VdifExtension& extension) {
+  if (options_.choice.lower_sideband != true) return;
+  const bool is_lower = !extension.says_upper_sideband();
+  decoder_.choose_sideband(is_lower);
+  has_turned_any_ |= is_lower;
+  if (!is_lower) ++upper_frames_;
+}
+
+bool VdifDepacketiser::awaits_more() const {
+  return decoder_.coding().awaits_more() || (are_all_upper() && upper_frames_ < kReachPackets * lanes());
+}
+
+std::string_view VdifDepacketiser::misfit() const {
+  if (are_all_upper()) return VdifExtension::kDeniesLowerSideband;
+  return decoder_.coding().misfit();
+}
+
+std::optional<Samples> VdifDepacketiser::cut_for_board(const VdifHeader& header, const VdifExtension& extension,
+                                                       ByteView codes, Samples packet, Tally& tally) {
   const Shape& shape = options_.shape;
   const std::size_t channels = header.format.channels;
   const std::size_t bytes = header.format.values();
@@ -66,10 +94,14 @@ std::optional<Samples> VdifDepacketiser::cut_for_board(const VdifHeader& header,
   packet.values = Buffer::build(channels * bytes, [&](std::span<std::byte> values) {
     for (std::size_t channel = 0; channel < channels; ++channel) {
       const std::size_t place = channel % payload.bands * payload.inputs + channel / payload.bands;
+      const std::span<std::byte> own = values.subspan(place * bytes, bytes);
       decoder_.choose_channel(channel);
-      if (!decoder_.decode(header.format, codes, packet.position, values.subspan(place * bytes, bytes),
-                           clippings_[packet.origin][first_lane + channel]))
+      if (extension.marks_invalid(channel)) {
+        std::ranges::fill(own, kFlagByte);
+      } else if (!decoder_.decode(header.format, codes, packet.position, own,
+                                  clippings_[packet.origin][first_lane + channel])) {
         tally.saturated += bytes;
+      }
     }
     decoder_.choose_channel(0);
   });
@@ -87,7 +119,7 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   }
   if (leaves_out(format.station, tally)) return {};
   const VdifExtension extension(format, frame, options_.choice);
-  header.invalid |= extension.marks_invalid();
+  header.invalid |= is_all_invalid(format, extension);
   for (const std::string& misfit :
        {decoder_.misfit(format), header.invalid ? "" : extension.misfit(options_.sample_rate)}) {
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
@@ -105,8 +137,10 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   .size = static_cast<Position>(format.values()),
                   .origin = origin,
                   .bytes_per_s = options_.sample_rate * format.parts,
-                  .second = header.seconds_after(0)};
-  if (options_.shape.lanes() > 1) return cut_for_board(header, frame.subspan(format.header_bytes), samples, tally);
+                  .second = header.seconds_after(0),
+                  .thread = header.thread};
+  if (!header.invalid) choose_sideband(extension);
+  if (lanes() > 1) return cut_for_board(header, extension, frame.subspan(format.header_bytes), samples, tally);
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {

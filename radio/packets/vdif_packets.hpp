@@ -1,6 +1,7 @@
 // VDIF over UDP: a frame in each packet, perhaps after the eight bytes of serial number that VTP adds.
 //
 // A board's lanes are the channels of its threads, in a row: the first input's bands, then the next input's.
+// Each thread has its own proof of the rate and its own sideband, and each channel its own validity.
 #pragma once
 
 #include <map>
@@ -19,20 +20,29 @@ class VdifDepacketiser final : public Depacketiser {
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
   bool has_more_parts() const override { return parts_.has_more(); }
   Samples next_part() override { return parts_.next(); }
+  std::size_t parts_of_a_packet() const override { return parts_.count(); }
+  std::size_t lanes() const override { return parts_.shape().lanes(); }
   std::string advice() const override { return advice_; }
-  const RateProof* rate_proof() const override { return options_.trusts_rate ? nullptr : &rate_; }
-  const CodingCheck* coding_check() const override { return &decoder_.coding(); }
+  const RateProofs* rate_proofs() const override { return options_.trusts_rate ? nullptr : &rate_; }
+  bool awaits_more() const override;
+  std::string_view misfit() const override;
 
  private:
   ByteView frame_in(ByteView payload);
   bool is_of_the_feed(const VdifHeader& header) const;
-  std::optional<Samples> cut_for_board(const VdifHeader& header, ByteView codes, Samples packet, Tally& tally);
+  bool is_all_invalid(const VdifFormat& format, const VdifExtension& extension) const;
+  void choose_sideband(const VdifExtension& extension);
+  bool are_all_upper() const { return upper_frames_ > 0 && !has_turned_any_; }
+  std::optional<Samples> cut_for_board(const VdifHeader& header, const VdifExtension& extension, ByteView codes,
+                                       Samples packet, Tally& tally);
 
   VdifOptions options_;
   VdifDecoder decoder_;
   BoardParts parts_;
   std::map<Origin, std::map<std::size_t, Clipping>> clippings_;  // Then by lane.
-  RateProof rate_;
+  RateProofs rate_;
+  std::size_t upper_frames_ = 0;  // By their headers, though --sideband lower was given.
+  bool has_turned_any_ = false;
   std::string advice_;
   bool has_serials_ = false;  // As of the last packet that showed it.
 };

@@ -140,7 +140,8 @@ void RateProof::prove_up_to(std::int64_t time) {
 void RateProof::refuse_up_to(std::int64_t time, const Second& witness) {
   standing_ = Standing::refused;
   misfit_ = fmt::format(
-      "its frame numbers {}; change the graph's --bandwidth or --sample-rate, or if that is right, give --trust-rate",
+      "its frame numbers {}; change the correlator's --bandwidth, or with no correlator --sample-rate; if that is "
+      "right, give --trust-rate",
       witness.counts_on ? fmt::format("go on beyond {} samples in a second", rate_)
                         : fmt::format("start again after {} samples in a second, not {}", witness.end, rate_));
   for (auto& [each, second] : seconds_) {

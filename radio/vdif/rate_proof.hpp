@@ -1,4 +1,4 @@
-// Proves a VDIF stream's sample rate by its frame numbers, a second at a time.
+// Proves a VDIF thread's sample rate by its frame numbers, a second at a time.
 //
 // With a rate that is too high every frame fits, and each second's samples would be squeezed into its first part. With
 // one that is too low, each second's first part would be stretched over the whole. Only a second's end shows that.
@@ -23,7 +23,8 @@ class RateProof {
 
   // Any frame of the stream, with any number. `sample_rate` is a whole number of such frames.
   void see(const VdifHeader& header, const VdifExtension& extension, std::uint64_t sample_rate);
-  void see_damage();  // In place of a frame.
+  void see_damage();                                   // In place of a frame.
+  void miss(std::int64_t frames) { seen_ += frames; }  // The time of so many has passed.
 
   RateVerdict verdict(std::int64_t second) const;  // VdifHeader::seconds_after(0).
   // As it would be if the stream ended here. The last second then shows no end, and is taken if nothing is against it.

@@ -182,7 +182,7 @@ void VdifConverter::see(VdifHeader header, ByteView frame) {
   }
   has_met_thread_ = true;
   const VdifExtension extension(header.format, frame, options_.choice);
-  header.invalid |= extension.marks_invalid();
+  header.invalid |= extension.marks_invalid(options_.choice.channel);
   if (!header.invalid) {
     is_silent_ = false;
     if (options_.sample_rate == 0) options_.sample_rate = extension.sample_rate();
@@ -290,6 +290,8 @@ void VdifConverter::emit(ByteView values) {
 std::string VdifConverter::misfit(const VdifHeader& header, const VdifExtension& extension) const {
   if (std::string problem = decoder_.misfit(header.format); !problem.empty()) return problem;
   if (std::string problem = extension.misfit(options_.sample_rate); !problem.empty()) return problem;
+  if (options_.choice.lower_sideband == true && extension.says_upper_sideband())
+    return VdifExtension::kDeniesLowerSideband;
   return options_.sample_rate % header.format.samples() == 0 ? "" : header.misfit(options_.sample_rate);
 }
 

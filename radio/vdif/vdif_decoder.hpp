@@ -44,6 +44,7 @@ class VdifDecoder {
   [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, Position position, std::span<std::byte> values,
                             Clipping& recent);
   void choose_channel(std::uint32_t channel) { choice_.channel = channel; }
+  void choose_sideband(bool is_lower) { choice_.lower_sideband = is_lower; }
   const CodingCheck& coding() const { return coding_; }
 
  private:

@@ -44,11 +44,11 @@ std::string VdifExtension::misfit(std::uint64_t sample_rate) const {
   const std::uint64_t least = this->sample_rate() != 0 ? most : stated_rate();
   if (most != 0 && sample_rate != least && sample_rate != most) {
     return says(
-        fmt::format("the sample rate is {}{} a second, not {}; change the graph's --bandwidth or --sample-rate, or if "
-                    "the header is wrong, give --ignore-extended",
+        fmt::format("the sample rate is {}{} a second, not {}; change the correlator's --bandwidth, or with no "
+                    "correlator --sample-rate; if the header is wrong, give --ignore-extended",
                     least == most ? "" : fmt::format("{} or ", least), most, sample_rate));
   }
-  if (version() == kVlba && (words_[3] >> 16 & 1) == 0 && !choice_.lower_sideband)
+  if (version() == kVlba && !says_upper_sideband() && !choice_.lower_sideband)
     return says(
         "it is a lower sideband; give --sideband lower to turn it over, or if the header is wrong, --sideband upper");
   if (version() == kMultiplexed && (mask_bits() == 0 || mask_bits() > std::min(64U, format_.channels)))
@@ -58,11 +58,13 @@ std::string VdifExtension::misfit(std::uint64_t sample_rate) const {
   return {};
 }
 
+bool VdifExtension::says_upper_sideband() const { return version() == kVlba && (words_[3] >> 16 & 1) != 0; }
+
 // A bit stands for a run of channels. Those that no bit covers only pad their number to a power of two.
-bool VdifExtension::marks_invalid() const {
+bool VdifExtension::marks_invalid(std::uint32_t channel) const {
   if (version() != kMultiplexed || mask_bits() == 0 || mask_bits() > std::min(64U, format_.channels)) return false;
-  const std::uint32_t bit = choice_.channel / (format_.channels / std::bit_ceil(mask_bits()));
-  return choice_.channel < format_.channels && (bit >= mask_bits() || (words_[2 + bit / 32] >> bit % 32 & 1) == 0);
+  const std::uint32_t bit = channel / (format_.channels / std::bit_ceil(mask_bits()));
+  return channel < format_.channels && (bit >= mask_bits() || (words_[2 + bit / 32] >> bit % 32 & 1) == 0);
 }
 
 bool VdifExtension::is_verbatim() const {

@@ -11,9 +11,14 @@ class VdifExtension {
 
   std::uint64_t sample_rate() const;                          // 0 unless it leaves no doubt.
   std::uint64_t rate_below(std::uint64_t sample_rate) const;  // That it could mean too, or 0.
-  // How it contradicts what the samples are being taken for, or nothing.
+  // How it contradicts what the samples are being taken for, or nothing. One thread of several may be an upper
+  // sideband among lower ones, so that is left to the caller.
   std::string misfit(std::uint64_t sample_rate) const;
-  bool marks_invalid() const;  // The chosen channel.
+  bool marks_invalid(std::uint32_t channel) const;
+  bool says_upper_sideband() const;
+  static constexpr const char* kDeniesLowerSideband =
+      "its extended header (EDV 3) says that it is an upper sideband; leave out --sideband lower, or if the header is "
+      "wrong, give --ignore-extended";
   std::string advice() const;
   // A dump says so if its feed has the value -128, which any other frame's code 0 never becomes.
   bool is_verbatim() const;

@@ -610,6 +610,12 @@ TEST(Vdif, ALowerSidebandIsRefusedUntilItIsTurnedOver) {
   EXPECT_THAT(decoded(lower, {{.lower_sideband = false}}), ElementsAre(-98, 52, -127, 127));
 }
 
+TEST(Vdif, AnUpperSidebandIsTurnedOverOnlyIfItsHeaderIsIgnored) {
+  const Frame upper{.extended = {3 << 24, 0xACABFEED, 0, 1 << 16}};
+  EXPECT_THAT([&] { decoded(upper, {{.lower_sideband = true}}); }, refusal("upper sideband"));
+  EXPECT_THAT(decoded(upper, {{.lower_sideband = true, .ignore_extended = true}}), ElementsAre(-98, -52, -127, -127));
+}
+
 TEST(Vdif, AChannelThatAMultiplexedFrameLacksIsFlagged) {
   const Frame muxed{.bits = 2, .log_channels = 2, .extended = {4 << 24 | 2 << 16, 0xACABFEED, 1}};
   EXPECT_THAT(decoded(muxed, {.choice = {.channel = 1}, .start = k2020}), ElementsAre(24, -8, -24, 24));

@@ -6,14 +6,15 @@ import struct
 import subprocess
 import time
 import unittest
+from pathlib import Path
 
 import numpy as np
 from casacore.tables import table
 
 from radio_support.night import Night, connect, tidelock
 from radio_support.packets import START, pcap
-from radio_support.scratch import PROGRAM, ROOT, attempt
-from tidelock import BadInput, build_plugin, radio
+from radio_support.scratch import PROGRAM, ROOT, attempt, eventually
+from tidelock import BadInput, LocalCluster, build_plugin, radio
 
 START_S, RATE, COUNT = 1577836800, 64000, 6400
 BOARDS = ("--inputs", 8, "--board-inputs", 4, "--bands", 2, "--bandwidth", RATE, "--channels", 8, "--integration", 64,
@@ -78,6 +79,49 @@ class Boards(Night):
                        for first in range(0, COUNT, count) for thread in range(8 // channels)]
             lanes, said = self.unpack(packets, block)
             np.testing.assert_array_equal(lanes, self.lanes[:, 4:], said)
+
+    def test_packets_are_counted_however_they_are_cut(self):
+        packets = [vdif_packet(self.lanes, thread, 1, first, 100) for first in range(0, COUNT, 100) for thread in range(8)]
+        del packets[100], packets[200]
+        self.assertIn("510 taken, 2 missing", self.unpack(packets, 4)[1])
+
+    def test_an_option_that_cannot_be_honoured_is_refused_by_name(self):
+        plugin, capture = self.plugin(), self.write_bytes("capture", pcap([]))
+        of_vdif = "--thread 1", "--channel 1", "--twos-complement", "--symmetric", "--sideband lower", "--band-edge"
+        of_spead = "--polarisation 1", "--shift 1", "--wide", "--first-sample 0", "--sync-time 1577836800"
+        for design, form, options in (((), "vdif", (*of_spead, "--sample-rate 32000")),
+                                      ((), plugin, (*of_vdif, *of_spead, "--sample-rate 32000")),
+                                      (("--real",), "spead", (*of_vdif, f"--sample-rate {RATE}")),
+                                      (("--channelised",), "vdif", ("--sideband lower", "--band-edge"))):
+            self.design("--inputs", 2, "--radius", 1, "--bandwidth", RATE, "--start", START, *design)
+            for option in options:
+                done = attempt("unpack", self.graph, "--pcap", capture, "--format", form, *option.split())
+                self.assertEqual(done.returncode, 2)
+                self.assertIn(option.split()[0], done.stderr, form)
+
+    def test_a_receiver_of_the_cluster_refuses_what_contradicts_its_graph(self):
+        plugin = self.plugin().resolve()
+        shared = self.folder / "shared"
+        shared.mkdir()
+        shutil.copy(plugin, shared)
+        shared.chmod(0o777)
+        cases = (("--sample-rate 32000", "contradicts the graph"), ("--band-edge", "--channelised"),
+                 (f"--format {plugin}", "is not the build"), (f"--format {shared}/packets.so", "another user can"))
+        cluster = self.enterContext(LocalCluster(self.folder / "cluster"))
+        for number, (option, words) in enumerate(cases):
+            self.design("--inputs", 2, "--radius", 1, "--bandwidth", RATE, "--channelised", "--record", "--source",
+                        f"tidelock receive --listen 127.0.0.1:0 --station {{input}} {option}")
+            with open(plugin, "ab") as file:
+                file.write(b"another build")
+            run = cluster.submit(self.graph, name=f"run{number}")
+            eventually(lambda: words in str(cluster.status(run=run)["problems"]))
+
+    def test_a_source_specific_group_is_joined_for_its_sender(self):
+        self.design("--inputs", 2)
+        receiver = self.spawn("unpack", self.graph, "--listen", "232.1.2.3:0", "--interface", "lo", "--sender",
+                              "127.0.0.1", stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        self.assertIn(b"listening", receiver.stderr.readline())
+        self.assertRegex(Path("/proc/net/mcfilter").read_text(), "0xe8010203 +0x7f000001")
 
     def test_python_logs_a_capture_of_a_plugins_packets(self):
         plugin = self.plugin()
