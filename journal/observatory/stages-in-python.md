@@ -11,7 +11,7 @@ Astronomers write searches in numpy, and a stage had to be C++.
 The runtime did not change. The plugin's stages and parameters are fixed when it is built, so `check`, `submit` and readers never start Python.
 It links libpython openly. To load that only when a node starts would have spared `export --without-library`, by hiding from the archive that it is not whole.
 
-**State** is every attribute, in numpy's own format. Pickle would take anything, but its bytes are not the same for equal values, and audits compare them. Two arrays that share memory would not after a restore, so they are refused.
+**State** is every attribute, in numpy's own format. Pickle would take anything, but its bytes are not the same for equal values, and audits compare them. [Its layout and sharing come back too](python-state-is-exact.md).
 **Inputs are copied.** A view of the ring is free, but `self.last = inputs[0]` would then change behind the stage's back, and only in runs with no restore.
 
 Rounds for each second of CPU, by `tidelock reference --synthetic 1`, three runs each on a busy host. The smoother is that of docs/python.md, from int16.

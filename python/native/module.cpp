@@ -11,6 +11,7 @@
 #include "linux/cluster/cluster_reader.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/list_runs.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::python {
@@ -38,6 +39,7 @@ std::string submit(const ClusterLocation& cluster, const std::string& path, std:
                    std::optional<std::uint32_t> synthetic, std::optional<Round> retain, std::uint32_t machines,
                    std::optional<bool> fixed_heads, double timeout_s) {
   const Graph graph = load_graph(path).graph;
+  remember_code(graph);
   Client client(cluster.resolve(), Unlocked::heed_signals);
   RunWishes wishes{rate, latency_s, pacing, retain, std::nullopt, std::nullopt, fixed_heads};
   const auto own = client.options_of(name_of_run(cluster.run.name, graph), from_seconds(timeout_s));

@@ -19,20 +19,25 @@ def compiler_flags() -> list[str]:
     headers = Path(sysconfig.get_path("include"))
     if not (headers / "Python.h").exists():
         raise Failure(f"a stage in Python needs {headers}/Python.h; install python3-dev")
-    package = Path(__file__).parent
+    package, libraries = Path(__file__).parent, sysconfig.get_config_var("LIBDIR")
     # What is left to compile only lists the stages, so it need not be fast.
-    return ["-Og", f"-I{package}", str(package / "libpython_stage.a"), f"-L{sysconfig.get_config_var('LIBDIR')}",
+    return ["-Og", f"-I{package}", str(package / "libpython_stage.a"), f"-L{libraries}", f"-Wl,-rpath,{libraries}",
             f"-lpython{sysconfig.get_config_var('LDVERSION')}"]
 
 
 def source_of(path: Path) -> str:
     text = path.read_text(encoding="utf-8-sig")
-    found = stages.stages_in(path.name, text)
+    try:
+        found = stages.stages_in(path.name, text)
+    except stages.DeclaredTwice as error:
+        raise BadInput(f"{path}: {error}") from None
     if not found:
         raise BadInput(f"{path} has no stages; put @tidelock.stage(NAME) before each class")
-    code = ", ".join(map(_literal, (sys.executable, inspect.getsource(stages), path.name, text)))
+    code = ", ".join(map(_literal, (sys.executable, sys.prefix, inspect.getsource(stages), path.name, text)))
+    is_module = path.stem.isidentifier() and path.stem.isascii()
+    module = f"TIDELOCK_PYTHON_MODULE({path.stem})\n" if is_module else ""
     return (f"#include <python_stage.hpp>\nusing namespace tidelock;\n"
-            f"static const python::Code kCode = {{{code}}};\n"
+            f"static const python::Code kCode = {{{code}}};\n{module}"
             f"TIDELOCK_PLUGIN({', '.join(_stage_type(name, cls) for name, cls in found.items())})\n")
 
 

@@ -203,8 +203,9 @@ void LocalCluster::start_agents() {
 // Only for a machine that has had a stream, since most have none.
 void LocalCluster::start_receivers(const std::string& name) {
   if (receivers_.contains(name) || ::access((options_.dir / name / kStreamsFolder).c_str(), F_OK) < 0) return;
-  const ProcessOptions process{.argv = {self_exe(), "receivers", "--dir", options_.dir / name},
-                               .program = kRunningProgram,
+  const std::string& program = options_.agent_command.front();  // In Python, this process is another.
+  const ProcessOptions process{.argv = {program, "receivers", "--dir", options_.dir / name},
+                               .program = program == self_exe() ? kRunningProgram : nullptr,
                                .log = options_.dir / (name + ".log"),
                                .own_group = true,
                                .cleans_up = true};

@@ -11,6 +11,7 @@
 
 #include <cstddef>
 #include <cstring>
+#include <functional>
 #include <vector>
 
 #include "linux/os/fd.hpp"
@@ -32,7 +33,9 @@ bool read_only_in(const std::filesystem::path& folder) {
   const Fd rules(static_cast<int>(syscall(SYS_landlock_create_ruleset, &all, sizeof all, 0)));
   const auto allow = [&](const char* path) {
     const Fd place(open(path, O_PATH | O_CLOEXEC));
-    const landlock_path_beneath_attr rule{LANDLOCK_ACCESS_FS_READ_FILE, place.get()};
+    std::error_code ignored;
+    const std::uint64_t listing = std::filesystem::is_directory(path, ignored) ? LANDLOCK_ACCESS_FS_READ_DIR : 0;
+    const landlock_path_beneath_attr rule{LANDLOCK_ACCESS_FS_READ_FILE | listing, place.get()};
     return syscall(SYS_landlock_add_rule, rules.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0) == 0;
   };
   for (const char* path : {"/etc/ld.so.cache", "/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib"})
@@ -50,22 +53,30 @@ bool allow_few_calls() {
     code.push_back({BPF_JMP | BPF_JEQ | BPF_K, 0, steps, value});
   };
   const auto answer = [&](std::uint32_t action) { code.push_back({BPF_RET | BPF_K, 0, 0, action}); };
-  const auto allow_if = [&](std::uint32_t call, std::size_t argument, std::uint32_t mask, std::uint32_t value) {
+  const auto answer_if = [&](std::uint32_t action, std::uint32_t call, std::size_t argument, std::uint32_t mask,
+                             std::uint32_t value) {
     load(offsetof(seccomp_data, nr));
     unless_skip(call, 4);
     load(offsetof(seccomp_data, args) + argument * sizeof(std::uint64_t));
     code.push_back({BPF_ALU | BPF_AND | BPF_K, 0, 0, mask});
     unless_skip(value, 1);
-    answer(SECCOMP_RET_ALLOW);
+    answer(action);
   };
+  const auto allow_if = std::bind_front(answer_if, SECCOMP_RET_ALLOW);
   load(offsetof(seccomp_data, arch));
   code.push_back({BPF_JMP | BPF_JEQ | BPF_K, 1, 0, kProcessor});
   answer(SECCOMP_RET_KILL_PROCESS);
+  // What has been printed to a file must stay there.
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
+    answer_if(SECCOMP_RET_ERRNO | ESPIPE, SYS_lseek, 0, ~0U, output);
   load(offsetof(seccomp_data, nr));
   for (const std::uint32_t call : {SYS_futex,
                                    SYS_pread64,
                                    SYS_preadv2,
                                    SYS_close,
+                                   SYS_lseek,
+                                   SYS_getdents64,
+                                   SYS_uname,
                                    SYS_fstat,
                                    SYS_newfstatat,
                                    SYS_mprotect,
@@ -98,6 +109,7 @@ bool allow_few_calls() {
     answer(SECCOMP_RET_ALLOW);
   }
   allow_if(SYS_openat, 2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY);
+  for (const int command : {F_GETFD, F_SETFD, F_GETFL}) allow_if(SYS_fcntl, 1, ~0U, command);
   allow_if(SYS_clone, 0, CLONE_THREAD, CLONE_THREAD);
   allow_if(SYS_tgkill, 0, ~0U, getpid());
   allow_if(SYS_madvise, 2, ~0U, MADV_DONTNEED);

@@ -13,6 +13,8 @@ from pathlib import Path
 
 import numpy as np
 
+from support.program import eventually
+
 ROOT = Path(__file__).resolve().parents[3]
 BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 sys.path.insert(0, str(BUILD / "python"))
@@ -60,6 +62,10 @@ class Package(unittest.TestCase):
         cluster.replay("again", 100, 200, graph=tap)
         np.testing.assert_array_equal(cluster.read("raw", 100, run="again"), frames(300)[100:200])
         cluster.unpin("100-200")
+
+    def test_a_local_cluster_keeps_a_receiver(self):
+        self.start(chain("input", rate=100, receiver=f"TIDELOCK_SENDER=0.0.0.0 touch {self.folder}/begun; exec sleep 600"))
+        eventually((self.folder / "begun").exists)
 
     def test_a_mistake_in_a_graph_is_quoted_with_its_remedy(self):
         graph = chain("noise", seed=1)
