@@ -4,7 +4,7 @@ Boards, plugins and spectra were added to code that was written for one input of
 
 | what | rule | what lost |
 |---|---|---|
-| the rate | Each thread has its own proof. They share a clock, the frames of all, since their packets wait in one queue. A thread that has been silent for a second is judged as if it had ended. | One proof with its patience multiplied by the lanes: the sound threads would vouch for one of another rate. Proofs with a clock each: a thread that died would hold the queue for ever. |
+| the rate | Each thread has its own proof. They share a clock, the frames of the thread that has sent most, since their packets wait in one queue. A thread that has been silent for a second is judged as if it had ended. | One proof with its patience multiplied by the lanes: the sound threads would vouch for one of another rate. Proofs with a clock each: a thread that died would hold the queue for ever. The frames of all, divided by the threads, was built first: if 63 of 64 died, the last waited for a minute. |
 | validity | Each channel goes by its own bit of EDV 4. | |
 | sidebands | `--sideband lower` spares threads whose headers say upper, and is refused if that is all of them. `--sideband upper` still overrules the headers. | To follow the headers with no option: some writers leave the bit at 0, which means lower. To spare upper threads with no refusal: the option would be ignored where every header is wrong. |
 | `--sample-rate` | It must agree with the graph. | To believe it: the graph's frequencies and times do not follow it. |

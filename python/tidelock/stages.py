@@ -8,12 +8,13 @@ import json
 import sys
 import traceback
 import types
+from collections.abc import MutableMapping, MutableSequence, MutableSet
 from typing import Any, Callable, Iterator, NamedTuple
 
 import numpy as np
 
 _NUMBERS = bool, int, float, complex
-_CONTAINERS = list, dict, set, bytearray
+_CONTAINERS = MutableSequence, MutableMapping, MutableSet
 _LARGE_BYTES = 1 << 16  # An array is not copied to be saved.
 
 

@@ -6,12 +6,15 @@ namespace tidelock::radio {
 
 void RateProofs::see(const VdifHeader& header, const VdifExtension& extension, std::uint64_t sample_rate) {
   auto found = threads_.find(header.thread);
-  if (found == threads_.end()) found = threads_.emplace(header.thread, Thread{RateProof(is_live_), frames_}).first;
+  if (found == threads_.end()) found = threads_.emplace(header.thread, Thread{RateProof(is_live_)}).first;
   Thread& thread = found->second;
   frames_per_second_ = static_cast<std::int64_t>(sample_rate / header.format.samples());
-  if (!is_silent(thread)) thread.proof.miss(frames_missed_by(thread));
+  const std::int64_t missed = std::max<std::int64_t>(0, clock_ - frames_per_second_ / 2 - thread.frames);
+  if (!is_silent(thread)) thread.proof.miss(missed);
   thread.proof.see(header, extension, sample_rate);
-  thread.heard_at = ++frames_;
+  thread.frames += missed + 1;
+  clock_ = std::max(clock_, thread.frames);
+  thread.heard_at = clock_;
   thread.ended.reset();
 }
 

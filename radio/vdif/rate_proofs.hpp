@@ -1,7 +1,8 @@
 // A proof of the sample rate for each thread of a stream, since one thread says nothing of another's rate.
 //
-// Their packets wait in one queue, so they share a clock, which is the frames of all. A thread that loses many is
-// overdue as soon as any other, and one that has been silent for a second of the others' is judged as if it had ended.
+// Their packets wait in one queue, so they share a clock: the frames of the thread that has sent most. One that loses
+// many falls at most half a second behind that, and one that has been silent for a second of the others' is judged as
+// if it had ended.
 #pragma once
 
 #include "radio/vdif/rate_proof.hpp"
@@ -23,19 +24,17 @@ class RateProofs {
  private:
   struct Thread {
     RateProof proof;
+    std::int64_t frames = 0;  // Seen or missed.
     std::int64_t heard_at = 0;
     mutable std::optional<RateProof> ended;  // Kept while the thread is silent.
   };
 
-  std::int64_t frames_missed_by(const Thread& thread) const {
-    return (frames_ - thread.heard_at) / std::ssize(threads_);
-  }
-  bool is_silent(const Thread& thread) const { return frames_missed_by(thread) > frames_per_second_; }
+  bool is_silent(const Thread& thread) const { return clock_ - thread.heard_at > frames_per_second_; }
 
   bool is_live_;
   std::map<std::uint32_t, Thread> threads_;
-  std::int64_t frames_ = 0;             // Of all threads.
-  std::int64_t frames_per_second_ = 0;  // Of one.
+  std::int64_t clock_ = 0;
+  std::int64_t frames_per_second_ = 0;
 };
 
 }  // namespace tidelock::radio

@@ -126,6 +126,16 @@ TEST_F(BoardThreads, NoneOfAnotherRateIsTakenHoweverManyTheyAre) {
   }
 }
 
+TEST_F(BoardThreads, NorIfTheyTakeLongTurns) {
+  start(16);
+  for (std::uint32_t turn = 0; turn < 1500; turn += kFrames / 2) {
+    for (std::uint32_t thread = 0; thread < 16; ++thread) {
+      for (std::uint32_t round = turn; round < turn + kFrames / 2 && round % kFrames < 80; ++round) send(round, thread);
+    }
+  }
+  EXPECT_EQ(receiver->tally().taken, 0);
+}
+
 TEST_F(BoardThreads, OneOfAnotherRateIsFlaggedAndTheOthersAreTaken) {
   start(3);
   rounds(1500, [](std::uint32_t round, std::uint32_t thread) { return thread != 1 || round % kFrames < 80; });
@@ -146,6 +156,9 @@ TEST_F(BoardThreads, OneThatDiesOrLosesMostHoldsTheOthersUpNoLongerThanAProofMay
   rounds(460, [](std::uint32_t round, std::uint32_t thread) { return thread != 2 || round < 230; });
   EXPECT_THAT(logged(229), testing::Each(Sample{3, 5}));
   EXPECT_THAT(logged(380), testing::ElementsAre(Sample{3, 5}, Sample{3, 5}, kFlagged, Sample{3, 5}));
+  start(64);
+  rounds(460, [](std::uint32_t round, std::uint32_t thread) { return thread == 0 || round < 230; });
+  EXPECT_GE(receiver->backlog().ready(), 380);
   start(4);
   rounds(2000, [](std::uint32_t round, std::uint32_t thread) { return thread != 2 || round % 17 == 0; });
   EXPECT_GE(receiver->backlog().ready(), 1000);

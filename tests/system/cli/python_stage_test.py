@@ -87,7 +87,7 @@ STATES = {
     "one array twice": ("", "self.a = np.zeros(16); self.b = np.ones(16)",
                         "self.a += x; y = self.b + 0; self.b = self.a if round % 4 else self.a + 1"),
     "a part": ("", "self.a = np.zeros(32); self.b = self.a[8:24]", "self.b += x; y = self.a[:16]"),
-    "kept input twice": ("", "self.a = self.b = x0", "y = self.b; self.b = self.a; self.a = self.a if round % 3 else x"),
+    "input twice": ("", "self.a = self.b = x0", "y = self.b; self.b = self.a; self.a = self.a if round % 3 else x"),
     "a constant": ("", "self._zero = np.zeros(16); self.a = self.b = x0",
                    "y = self.a + self.b; self.a = self._zero; self.b = self._zero if round % 3 else x"),
     "a global": ("", "self.a = x0", "self.a += x; y = x0"),
@@ -122,9 +122,11 @@ class State(unittest.TestCase):
                         self.assertTrue(run_from(round, node) == wanted[round:], round)
 
     def test_plain_state_has_the_bytes_that_archives_hold(self):
-        node = node_of("TAPS = np.ones(4)", "self.n = 2**63; self.a = np.ones((300, 400)).T; self.f = np.float32(2)", "y = 0")
+        start = "self.n = 2**63; self.a = np.ones((300, 400)).T; self.f = np.float32(2)"
+        node = node_of("TAPS = np.ones(4)", start, "y = 0")
         file = io.BytesIO()
-        for line, value in (b"a array\n", np.ones((300, 400)).T), (b"f scalar\n", np.float32(2)), (b"n number\n", 2**63):
+        for line, value in (b"a array\n", np.ones((300, 400)).T), (b"f scalar\n", np.float32(2)), \
+                (b"n number\n", 2**63):
             file.write(line)
             np.save(file, value)
         self.assertTrue(b"".join(node.save()) == file.getvalue())
@@ -216,7 +218,8 @@ class PythonStage(unittest.TestCase):
 
     def test_it_runs_on_the_python_that_built_it_or_not_at_all(self):
         environment = self.folder / "environment"
-        subprocess.run([sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", environment], check=True)
+        subprocess.run([sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", environment],
+                       check=True)
         (self.folder / "other.py").write_text(STAGES)
         subprocess.run([environment / "bin/python", "-m", "tidelock", self.folder / "other.py"], cwd=BUILD / "python",
                        check=True, capture_output=True)

@@ -81,7 +81,8 @@ class Boards(Night):
             np.testing.assert_array_equal(lanes, self.lanes[:, 4:], said)
 
     def test_packets_are_counted_however_they_are_cut(self):
-        packets = [vdif_packet(self.lanes, thread, 1, first, 100) for first in range(0, COUNT, 100) for thread in range(8)]
+        packets = [vdif_packet(self.lanes, thread, 1, first, 100)
+                   for first in range(0, COUNT, 100) for thread in range(8)]
         del packets[100], packets[200]
         self.assertIn("510 taken, 2 missing", self.unpack(packets, 4)[1])
 
