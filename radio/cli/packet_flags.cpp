@@ -43,7 +43,7 @@ void refuse_options_of_other_formats(const PacketFlags& flags) {
   refuse(spead.polarisation != 0, "--polarisation", "spead");
   refuse(spead.shift != radio::MeerkatOptions().shift, "--shift", "spead");
   refuse(spead.wide, "--wide", "spead");
-  refuse(spead.first_sample.has_value(), "--first-sample", "spead");
+  refuse(spead.first_sample.value_or(0) != 0, "--first-sample", "spead");
   refuse(!flags.sync_time.empty(), "--sync-time", "spead");
 }
 

@@ -89,7 +89,7 @@ class Boards(Night):
     def test_an_option_that_cannot_be_honoured_is_refused_by_name(self):
         plugin, capture = self.plugin(), self.write_bytes("capture", pcap([]))
         of_vdif = "--thread 1", "--channel 1", "--twos-complement", "--symmetric", "--sideband lower", "--band-edge"
-        of_spead = "--polarisation 1", "--shift 1", "--wide", "--first-sample 0", "--sync-time 1577836800"
+        of_spead = "--polarisation 1", "--shift 1", "--wide", "--first-sample 9", "--sync-time 1577836800"
         for design, form, options in (((), "vdif", (*of_spead, "--sample-rate 32000")),
                                       ((), plugin, (*of_vdif, *of_spead, "--sample-rate 32000")),
                                       (("--real",), "spead", (*of_vdif, f"--sample-rate {RATE}")),
