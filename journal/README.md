@@ -142,6 +142,13 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Going over to the next run](observatory/going-over-to-the-next-run.md)
 - [Exporting while it records](observatory/exporting-while-it-records.md)
 - [The defaults of a night](observatory/defaults-of-a-night.md)
+- [A stream has a home](observatory/a-stream-has-a-home.md)
+- [An outline of the gaps](observatory/an-outline-of-the-gaps.md)
+- [Between runs, things go by name](observatory/between-runs-by-name.md)
+- [Every option and header of a stream is honoured or refused](observatory/honoured-or-refused.md)
+- [A Python stage's state comes back exactly](observatory/python-state-is-exact.md)
+- [Slow is not absent](observatory/slow-is-not-absent.md)
+- [When samples may go](observatory/when-samples-may-go.md)
 
 **Archives**
 
@@ -151,6 +158,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [Verdicts from evidence, and which run is the latest](archives/verdicts-from-evidence.md)
 - [Signing archives](archives/signing-archives.md)
 - [Exporting in pieces](archives/exporting-in-pieces.md)
+- [Each log has its own range](archives/each-log-has-its-own-range.md)
 
 **Clients and strangers**
 
@@ -994,3 +1002,109 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [3004: A trigger dumped into a folder of its own machine](bugs/3004-a-trigger-dumps-where-nobody-looks.md)
 - [3003: The next correlator dropped a calibration that came from `--orders`](bugs/3003-the-next-run-drops-first-orders.md)
 - [3005: A failed run gave up its input for a second's lack of room](bugs/3005-a-failed-run-trims-for-a-passing-fault.md)
+- [3006: A trigger took a run that trimmed its bursts too soon](bugs/3006-a-trigger-on-too-short-a-retention.md)
+- [4002: One full disk made a failed run trim unread input](bugs/4002-one-full-disk-trims-a-failed-run.md)
+- [4100: A board's sound stream was refused for good](bugs/4100-a-boards-sound-stream-is-refused.md)
+- [4101: A large board was logged at a wrong rate](bugs/4101-a-large-board-is-logged-at-a-wrong-rate.md)
+- [4102: A receiver that was cut off deleted its samples when the run was done](bugs/4102-receiver-deletes-its-spool-when-the-run-is-done.md)
+- [4103: One channel's validity stood for all](bugs/4103-one-channels-validity-stands-for-all.md)
+- [4104: Samples were deleted because their flags had been trimmed](bugs/4104-trimmed-flags-take-their-samples.md)
+- [4105: The loss of one antenna's machine stopped the array](bugs/4105-lost-unicast-machine-stops-the-array.md)
+- [4106: Another antenna was logged when a machine was lost](bugs/4106-another-antenna-is-logged.md)
+- [4107: After a restart, a board with a dead input never caught up](bugs/4107-dead-input-never-catches-up.md)
+- [4108: One lost packet stopped a feed whose standbys could not start](bugs/4108-standbys-that-cannot-start-are-awaited.md)
+- [4109: A capture that stood still for 3 s was logged as flags](bugs/4109-capture-that-pauses-is-flagged.md)
+- [4110: An absent machine's receiver took a sound antenna's port](bugs/4110-stand-in-takes-a-sound-antennas-port.md)
+- [4111: The manual's recipe logged kept samples at the wrong rounds](bugs/4111-read-kept-begins-at-the-trim.md)
+- [4112: One flipped bit in a stream's job moved its samples by a second](bugs/4112-a-flipped-bit-in-a-job.md)
+- [4113: Half a flag was logged as a sample](bugs/4113-half-a-flag-is-logged.md)
+- [4200: `export --only-outputs` left most of a guest's outputs out](bugs/4200-export-of-outputs-leaves-most-out.md)
+- [4201: `switch` during a reboot ended the old runs at once](bugs/4201-switch-ends-the-old-runs-early.md)
+- [4202: The export of a recording left a short feed out](bugs/4202-export-leaves-a-short-feed-out.md)
+- [4203: `export --follow` was silent on input beyond the outputs](bugs/4203-follower-is-silent-on-later-input.md)
+- [4204: `switch` dropped a run's end](bugs/4204-switch-drops-the-end-of-a-run.md)
+- [4205: `export --follow` handed over a half-removed archive](bugs/4205-follower-hands-over-remains.md)
+- [4206: A second `export --follow` let the first one's pin go](bugs/4206-second-follower-takes-the-pin.md)
+- [4207: `switch` took a dropout for a dead antenna](bugs/4207-switch-takes-a-dropout-for-death.md)
+- [4211: `switch` left a pin on rounds to come behind](bugs/4211-switch-leaves-a-pin-behind.md)
+- [4212: `switch --at now` made integrations twice](bugs/4212-switch-makes-integrations-twice.md)
+- [4214: `export --follow` of a guest stopped when its host's trim passed it](bugs/4214-follower-stops-when-a-trim-passes-it.md)
+- [4301: `switch` refused a guest that is no correlator, half way](bugs/4301-switch-refuses-a-plain-guest.md)
+- [4303: `switch` went over to a recording that had no receiver](bugs/4303-switch-to-a-recording-with-no-receiver.md)
+- [4304: Two hosts that exported to one path shared a pin](bugs/4304-two-hosts-share-a-followers-pin.md)
+- [4307: `switch` was refused because an audit had ended](bugs/4307-switch-refused-because-an-audit-ends.md)
+- [4308: A switch from a feed that waits flagged the moment of the handover](bugs/4308-switch-flags-the-handover.md)
+- [4309: A switch flagged samples that waited on another machine](bugs/4309-switch-flags-what-waits-elsewhere.md)
+- [4400: After a wait, a dead input had the live one flagged](bugs/4400-dead-input-has-the-live-one-flagged.md)
+- [4401: After a pause, a board with a dead input was logged more slowly than it was sampled](bugs/4401-dead-input-slows-the-shelf.md)
+- [4402: After a wait, a board's logged samples were never deleted](bugs/4402-logged-samples-are-never-deleted.md)
+- [4403: `switch` dropped the samples of feeds that were behind](bugs/4403-switch-drops-feeds-that-are-behind.md)
+- [4404: After a wait, the retention trimmed what no guest had read](bugs/4404-retention-takes-what-a-wait-saved.md)
+- [4405: Old runs made `submit --from now` fail](bugs/4405-old-runs-make-submit-slow.md)
+- [4406: A catch-up on busy disks flagged the samples that had waited](bugs/4406-busy-disks-flag-what-waited.md)
+- [4407: Standbys kept a catch-up from ending](bugs/4407-standbys-keep-a-catch-up-from-ending.md)
+- [4408: Feeds stood for good when their samples were on another machine's busy disk](bugs/4408-feeds-stand-on-a-busy-disk.md)
+- [4505: Packets at an oversampled rate were refused](bugs/4505-an-oversampled-rate-is-refused.md)
+- [4511: A printed delay was stale on the next night](bugs/4511-a-printed-rate-has-no-epoch.md)
+- [4513: A capture succeeded without one of its threads](bugs/4513-a-capture-succeeds-without-a-thread.md)
+- [4514: One channel passed for the spectrum](bugs/4514-one-channel-passes-for-the-spectrum.md)
+- [4515: A stage ran on another Python](bugs/4515-a-stage-runs-on-another-python.md)
+- [4517: A wiped /dev/shm ended the receivers](bugs/4517-a-wiped-dev-shm-ends-the-service.md)
+- [4518: A large state in Python stalled the run](bugs/4518-a-large-python-state-stalls-the-run.md)
+- [4519: A stage loaded the system's libpython](bugs/4519-a-stage-loads-the-systems-libpython.md)
+- [4520: A delay's rate faded spectra that were made already](bugs/4520-made-spectra-ignore-a-rate.md)
+- [4521: `--dut1 45` was believed](bugs/4521-dut1-in-milliseconds-is-believed.md)
+- [4522: A source-specific group was joined for any source](bugs/4522-a-source-specific-group-is-joined-for-any.md)
+- [4523: A DADA dump lacked two keys that dspsr needs](bugs/4523-dada-lacks-dspsrs-keys.md)
+- [4600: A guest of some boards got other antennas' samples](bugs/4600-a-guest-of-boards-gets-other-antennas.md)
+- [4601: An old `cancel` erased the next correlator's schedule](bugs/4601-an-old-cancel-erases-the-next-schedule.md)
+- [4602: A guest without `--control` forgot its predecessor's orders](bugs/4602-a-guest-without-control-forgets-the-orders.md)
+- [4603: A replay without `--control` forgot the night's orders](bugs/4603-a-replay-without-control-forgets-the-orders.md)
+- [4604: An old order replaced the next graph's solution](bugs/4604-switch-undoes-the-next-graphs-solution.md)
+- [4605: `orders` left out what had been ordered back to 0 or 1](bugs/4605-orders-omits-what-was-ordered-back.md)
+- [4607: A plugin's `--sideband` was ignored](bugs/4607-a-plugins-sideband-is-ignored.md)
+- [4608: A user's stage was told the first band's frequency in every band](bugs/4608-a-stage-has-the-first-bands-frequency.md)
+- [4609: A subclass ran in place of the stage](bugs/4609-a-subclass-runs-in-place-of-the-stage.md)
+- [4610: Both sidebands were turned over](bugs/4610-both-sidebands-are-turned-over.md)
+- [4611: An order for a guest that was still to begin missed its first half second](bugs/4611-an-order-misses-the-next-runs-start.md)
+- [4612: A receiver ended a `LocalCluster`](bugs/4612-a-receiver-ends-a-local-cluster.md)
+- [4613: Code that Python submitted was a stranger's](bugs/4613-code-that-python-submits-is-a-strangers.md)
+- [4614: Python could not start confined](bugs/4614-python-cannot-start-confined.md)
+- [4615: An attribute of the class was not saved](bugs/4615-a-class-attribute-is-not-saved.md)
+- [4616: A restored array had another order in memory](bugs/4616-a-restored-array-has-another-order.md)
+- [4617: A sound archive differed by a thread's setting](bugs/4617-a-sound-archive-differs-by-a-threads-setting.md)
+- [4618: An inherited flag moved with the tuning](bugs/4618-channel-orders-move-with-the-tuning.md)
+- [4619: A solution for `all` took the graph's own flags away](bugs/4619-a-solution-unflags-what-the-graph-flagged.md)
+- [4620: A solution was counted in another run's channels](bugs/4620-a-solution-counts-another-runs-channels.md)
+- [4621: An inherited delay flagged the antenna for the whole run](bugs/4621-an-inherited-delay-flags-the-antenna.md)
+- [4622: A span of times missed its own visibilities](bugs/4622-times-miss-their-visibilities.md)
+- [4623: Spectra that the antenna had clipped passed as good](bugs/4623-clipped-spectra-pass-as-good.md)
+- [4624: `--sample-rate` contradicted the graph](bugs/4624-sample-rate-contradicts-the-graph.md)
+- [4625: Spectra of a lower sideband were mirrored](bugs/4625-spectra-of-a-lower-sideband-are-mirrored.md)
+- [4626: A large integer failed the run](bugs/4626-a-large-integer-fails-the-run.md)
+- [4627: `orders` refused a recorrelation](bugs/4627-orders-refuses-a-recorrelation.md)
+- [4628: A board's packets were miscounted](bugs/4628-a-boards-packets-are-miscounted.md)
+- [4629: A plugin hid its module](bugs/4629-a-plugin-hides-its-module.md)
+- [4630: One array under two names failed the run](bugs/4630-one-array-under-two-names-fails-the-run.md)
+- [4631: Padding made a sound run differ](bugs/4631-padding-makes-a-sound-run-differ.md)
+- [4632: Sets made from followed archives lacked an integration at each seam](bugs/4632-sets-from-archives-lack-each-seam.md)
+- [4633: To retire an antenna gave each later one its neighbour's stream](bugs/4633-retiring-an-antenna-shifts-the-streams.md)
+- [4634: `ms --archive` gave a Python stage many BLAS threads](bugs/4634-ms-uses-many-blas-threads.md)
+- [4700: `delete` took the only copy of kept samples](bugs/4700-delete-takes-kept-samples.md)
+- [4701: `delete` took samples that waited to be logged](bugs/4701-delete-takes-waiting-samples.md)
+- [4702: A reboot during a catch-up flagged the whole backlog](bugs/4702-reboot-flags-the-whole-backlog.md)
+- [4703: Another run's mistyped option closed a sound receiver](bugs/4703-another-runs-mistake-closes-a-receiver.md)
+- [4704: `export --follow` shipped a span that had failed its check](bugs/4704-follower-ships-a-span-that-differs.md)
+- [4707: A passing error ended the receivers' service](bugs/4707-a-passing-error-ends-the-service.md)
+- [4708: `read --kept` printed flags for a machine that was down, and exited 0](bugs/4708-read-kept-without-a-holder.md)
+- [4709: A local user could keep the agent down](bugs/4709-a-local-user-keeps-the-agent-down.md)
+- [4710: Another user could replace a packet plugin](bugs/4710-another-user-replaces-a-packet-plugin.md)
+- [4711: Two builds of a plugin filled one feed](bugs/4711-two-builds-of-a-plugin-fill-one-feed.md)
+- [5001: An idle machine with a slow network stopped a run's checkpoints for good](bugs/5001-a-slow-home-stops-checkpoints.md)
+- [5100: A trigger that was given again after a resumption ended in silence](bugs/5100-a-trigger-given-again-ends-in-silence.md)
+- [5101: An event just before a graph failed was never dumped](bugs/5101-an-event-before-a-failure-is-never-dumped.md)
+- [5102: `trigger --here` unpinned more than it wrote](bugs/5102-here-unpins-more-than-it-wrote.md)
+- [5103: A guest's trigger pinned only what its own outputs had](bugs/5103-a-guests-trigger-pins-too-little.md)
+- [5104: Another format's option was ignored, and Y was logged with X's samples](bugs/5104-another-formats-option-is-ignored.md)
+- [5202: `import` spliced two histories of a recording](bugs/5202-import-splices-two-histories.md)
+- [5203: A resumption took its retention from an etcd that was old](bugs/5203-a-resumption-takes-an-old-retention.md)
