@@ -1108,3 +1108,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [5104: Another format's option was ignored, and Y was logged with X's samples](bugs/5104-another-formats-option-is-ignored.md)
 - [5202: `import` spliced two histories of a recording](bugs/5202-import-splices-two-histories.md)
 - [5203: A resumption took its retention from an etcd that was old](bugs/5203-a-resumption-takes-an-old-retention.md)
+- [5205: A plain `submit` undid a later `--retain all`](bugs/5205-a-plain-submit-undoes-retain-all.md)

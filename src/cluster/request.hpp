@@ -34,9 +34,10 @@ struct Request {
   Ticket ticket;                    // Of an order.
   bool is_carried_over = false;     // That is an earlier coordinator's.
   bool gives_up_samples = false;    // Of a removal: samples that wait for the run, or are kept for it, may go too.
+  bool keeps_retention = false;     // Of a resumption. Another may have changed it since `options` were filled in.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
             known, links_of, to, forgets_disk, call, resends, with_telling_links, ticket, is_carried_over,
-            gives_up_samples)
+            gives_up_samples, keeps_retention)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {

@@ -315,6 +315,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (map.machines.size() < 2) return {};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
+  if (request_.keeps_retention) request_.options.retain = plan->options.retain;
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_lenders(next, true)) return *held_up;
   if (const auto held_up = plan->meaning == request_.meaning ? vet_room(plan, next) : std::nullopt) return *held_up;

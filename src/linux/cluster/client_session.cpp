@@ -328,7 +328,9 @@ std::optional<RunOptions> ClientSession::options_of(const std::string& name, Dur
   if (!may_write_) throw BadInput(kReadOnlyKey);
   await_pulse(timeout);
   ask({Verb::list}, timeout);
-  return options_in_etcd(name, timeout);
+  const std::optional<RunOptions> own = options_in_etcd(name, timeout);
+  if (own) retentions_seen_[name] = own->retain;
+  return own;
 }
 
 std::optional<RunOptions> ClientSession::options_in_etcd(const std::string& name, Duration timeout) {
@@ -363,7 +365,10 @@ Request ClientSession::prepare(const Graph& graph, const std::string& name, cons
   const std::string run_name = name_of_run(name, graph);
   await_store(std::min(timeout, kPatience));
   if (!may_write_) throw BadInput(kReadOnlyKey);
-  return {Verb::submit, 0, loop_.random() | 1, run_name, upload(graph, timeout), meaning_of(graph), options};
+  Request request{Verb::submit, 0, loop_.random() | 1, run_name, upload(graph, timeout), meaning_of(graph), options};
+  const auto seen = retentions_seen_.extract(run_name);
+  request.keeps_retention = seen && seen.mapped() == options.retain;
+  return request;
 }
 
 // Built-in stages may have gained parameters since the run began, or other fallbacks. It goes on with its own.

@@ -93,7 +93,8 @@ class ClientSession {
   std::optional<CopyCheck> copy_check_;
   bool knows_coordinator_ = false;  // To be of this etcd.
   std::vector<ConnectionPtr> probes_;
-  bool was_answered_ = false;  // So its key and its version are the cluster's.
+  bool was_answered_ = false;                     // So its key and its version are the cluster's.
+  std::map<std::string, Round> retentions_seen_;  // By options_of(), until that run is submitted.
 };
 
 }  // namespace tidelock

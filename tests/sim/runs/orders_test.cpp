@@ -39,6 +39,17 @@ TEST_F(Orders, ThatNameNoRunAreRefusedAndDoNotFallOnTheLatest) {
   EXPECT_EQ(cluster.ask({Verb::list}, 10s).value().runs.size(), 1U);
 }
 
+// Bug: 5205
+TEST_F(Orders, AResumptionThatLeavesTheRetentionOutUndoesNoChangeOfIt) {
+  start(3, {.retain = 1000});
+  const Plan plan = cluster.plan();
+  Request plain{Verb::submit, 0, 77, plan.name, plan.graph, plan.meaning, plan.options};
+  plain.keeps_retention = true;
+  ASSERT_TRUE(cluster.submit(pair(), {.machines = 3}));
+  ASSERT_EQ(refusal_of(plain), "");
+  EXPECT_EQ(std::pair(cluster.plan().submission, cluster.plan().options.retain), std::pair(plain.submission, kForever));
+}
+
 // The count of a feed may be older than that of an output.
 TEST_F(Orders, AnAuditIsPlannedNoFurtherThanItsNodesWillGo) {
   start(3);
