@@ -134,7 +134,13 @@ class Planner {
     const NodeId node = graph_.log(log).node;
     const Round first = std::max(shape_.round_at(node, cut), graph_.is_feed(log) ? 0 : late_.from);
     const bool is_late = !graph_.is_feed(log) && with_late_outputs_.contains(shape_.part[node]);
-    return {is_late ? std::max(first, observation_.plan().logs[log].trimmed) : first, furthest_[node]};
+    return {is_late ? std::max(first, first_left(observation_.plan().logs[log])) : first, furthest_[node]};
+  }
+
+  // Of the span's own stretch of the log, which a pin may keep far behind the trimming.
+  Round first_left(const LogLayout& log) const {
+    if (!span_.from) return log.trimmed;
+    return log.kept({0, *span_.from}).missing({0, *span_.from}).end();
   }
 
   bool logs_allow(PartId part, Round cut) const {
@@ -195,9 +201,11 @@ class Planner {
     if (logs_allow(part, 0)) return 0;
     // On full disks an output is trimmed past the last checkpoint. A run that has ended takes no other, and trims no
     // more, so the archive has the input from there on, and what is left of the output.
-    if (observation_.plan().ended() && has_output(part)) {
+    // Likewise for a span that was pinned when the output since its checkpoint had been trimmed already.
+    if ((observation_.plan().ended() || span_.from) && has_output(part)) {
       with_late_outputs_.insert(part);
       if (const auto cut = take_checkpoint(part, falling)) return *cut;
+      if (span_.from && logs_allow(part, 0)) return 0;
     }
     throw Failure(
         fmt::format("the start of the observation has been trimmed, and no checkpoint of node {} is left "
