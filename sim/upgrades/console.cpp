@@ -51,16 +51,16 @@ SwitchConsole::Run SimSwitchConsole::fetch(const Status& run) {
   return {cluster_.map().runs.at(run.run), graphs.at(run.name)};
 }
 
-std::set<LogId> SimSwitchConsole::have_samples(const Status& run, const std::map<LogId, Round>& rounds) {
+std::map<LogId, bool> SimSwitchConsole::have_samples(const Status& run, const std::map<LogId, Round>& rounds) {
   const Time deadline = now() + std::min(kLongestFailover, time_left());
   Process& process = computer_.spawn("probe");
   auto& view =
       process.emplace<ClusterView>(process.loop(), process.network(), process.store(), RunChoice{run.name, run.run});
-  std::set<LogId> feeds;
+  std::map<LogId, bool> feeds;
   if (cluster_.world().run_until([&] { return !view.plan().logs.empty(); }, deadline)) {
     const auto& probe = process.emplace<SampleProbe>(view, rounds);
     cluster_.world().run_until([&] { return probe.is_done(); }, deadline);
-    feeds = probe.with_samples();
+    feeds = probe.found();
   }
   process.kill();
   return feeds;

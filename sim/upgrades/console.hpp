@@ -23,7 +23,7 @@ class SimSwitchConsole final : public SwitchConsole {
   void tell(const std::string& line) override;
   Status ask(const Request& request) override;
   Run fetch(const Status& run) override;
-  std::set<LogId> have_samples(const Status& run, const std::map<LogId, Round>& rounds) override;
+  std::map<LogId, bool> have_samples(const Status& run, const std::map<LogId, Round>& rounds) override;
   RunId start_recording(const NextRun& next, const RunOptions& old, Round from) override;
   Round start_guest(const NextRun& next, const RunOptions& old, const std::string& host,
                     const std::string& at) override;

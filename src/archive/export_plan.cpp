@@ -64,7 +64,9 @@ class Planner {
     write_checkpoint(files, cuts, snapshots_, plan.first);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       const LogSpec& spec = graph_.log(log);
-      plan.logs.push_back(Series::of(rounds_of(log, cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
+      Rounds rounds = rounds_of(log, cuts[shape_.part[spec.node]]);
+      rounds.end = std::max(rounds.first, rounds.end);  // A feed may have ended before its guest began.
+      plan.logs.push_back(Series::of(rounds, spec.frame_bytes, piece_bytes));
       plan.logs.back().stored = graph_.is_feed(log);
     }
     return plan;

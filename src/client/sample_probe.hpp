@@ -4,7 +4,6 @@
 
 #include <list>
 #include <map>
-#include <set>
 
 #include "client/cluster_view.hpp"
 #include "log/frame_joiner.hpp"
@@ -20,7 +19,7 @@ class SampleProbe {
       LogReader& reader = readers_.emplace_back(view.access(), feed);
       reader.note_committed(round + 1);
       reader.read({round, round + 1}, [this, feed = feed, round = round](const Frames& frames) {
-        if (!frames.records.empty() && !is_flagged(frames.at(round))) with_samples_.insert(feed);
+        if (!frames.records.empty()) found_[feed] = !is_flagged(frames.at(round));
         ++answers_;
       });
     }
@@ -28,12 +27,12 @@ class SampleProbe {
   SampleProbe(const SampleProbe&) = delete;
 
   bool is_done() const { return answers_ == readers_.size(); }
-  const std::set<LogId>& with_samples() const { return with_samples_; }
+  const std::map<LogId, bool>& found() const { return found_; }  // Of the feeds that have been read.
 
  private:
   std::list<LogReader> readers_;
   std::size_t answers_ = 0;
-  std::set<LogId> with_samples_;
+  std::map<LogId, bool> found_;
 };
 
 }  // namespace tidelock

@@ -12,7 +12,11 @@ bool has_hearing_receiver(const LogStatus& log) {
 }  // namespace
 
 Seam::Seam(SwitchConsole& console, const Status& old, const Graph& old_graph, Round at, std::set<LogId> given_up)
-    : console_(console), began_at_(console.now()), at_(at), old_(old) {
+    : console_(console),
+      began_at_(console.now()),
+      at_(at),
+      longest_dropout_(static_cast<Round>(to_seconds(kLongestFailover) * old_graph.rate)),
+      old_(old) {
   for (LogId log = 0; log < old.logs.size(); ++log) {
     if (old_graph.nodes.at(old.logs[log].node).is_attended()) continue;
     feeds_.push_back({.old = log, .logged_before = old.logs[log].committed, .is_given_up = given_up.contains(log)});
@@ -38,16 +42,27 @@ void Seam::probe() {
   std::map<LogId, Round> in_next;
   for (const Feed& feed : feeds_) {
     const Round old_end = old_.logs[feed.old].committed;
-    if (!feed.old_has_heard && old_end > feed.logged_before) in_old[feed.old] = old_end - 1;
+    if ((!feed.old_has_heard || feed.next_has_flags) && old_end > feed.logged_before) in_old[feed.old] = old_end - 1;
     const Round next_end = feed.next ? next_.logs.at(*feed.next).committed : 0;
     if (next_end > next_.options.from && (!feed.last_sample || (*feed.last_sample < at_ && next_end > at_)))
       in_next[*feed.next] = next_end - 1;
   }
-  const std::set<LogId> old_samples = in_old.empty() ? std::set<LogId>() : console_.have_samples(old_, in_old);
-  const std::set<LogId> next_samples = in_next.empty() ? std::set<LogId>() : console_.have_samples(next_, in_next);
+  const auto read = [&](const Status& run, const std::map<LogId, Round>& rounds) {
+    return rounds.empty() ? std::map<LogId, bool>() : console_.have_samples(run, rounds);
+  };
+  const std::map<LogId, bool> old_samples = read(old_, in_old);
+  const std::map<LogId, bool> next_samples = read(next_, in_next);
   for (Feed& feed : feeds_) {
-    feed.old_has_heard |= old_samples.contains(feed.old);
-    if (feed.next && next_samples.contains(*feed.next)) feed.last_sample = in_next.at(*feed.next);
+    if (const auto found = old_samples.find(feed.old); found != old_samples.end() && !found->second) {
+      const Round round = in_old.at(feed.old);
+      feed.old_flags = {feed.old_flags.empty() ? round : feed.old_flags.first, round + 1};
+    } else {
+      feed.old_has_heard |= found != old_samples.end();
+      feed.old_flags = {};
+    }
+    if (!feed.next || !next_samples.contains(*feed.next)) continue;
+    feed.next_has_flags = !next_samples.at(*feed.next);
+    if (!feed.next_has_flags) feed.last_sample = in_next.at(*feed.next);
   }
 }
 
@@ -64,12 +79,15 @@ bool Seam::has_fallen_silent(const Feed& feed) const {
   return log.open && log.is_silent;
 }
 
+// As when a digitiser marks its frames invalid. Its log keeps up with the others, so status does not call it silent.
+bool Seam::gets_only_flags(const Feed& feed) const { return feed.old_flags.count() > longest_dropout_; }
+
 // Status never calls a feed silent that has no source, since its senders may take turns.
 bool Seam::is_dead(const Feed& feed) const {
   const LogStatus& log = old_.logs[feed.old];
   const bool has_no_sender = log.open && !old_.options.sources.contains(feed.old) && !has_hearing_receiver(log) &&
                              log.committed == feed.logged_before && console_.now() > began_at_ + kLongestFailover;
-  return !feed.old_has_heard && (has_fallen_silent(feed) || has_no_sender);
+  return !feed.old_has_heard && (has_fallen_silent(feed) || gets_only_flags(feed) || has_no_sender);
 }
 
 // The next recording may be unable to log a feed that was given up until the old one has let go of its samples.
@@ -93,7 +111,8 @@ std::vector<std::string> Seam::heard_after(Round round) const {
 
 std::vector<std::string> Seam::not_taken_over() const {
   return names_of([&](const Feed& feed) {
-    const bool is_due = feed.next && !feed.is_given_up && !is_dead(feed) && !has_fallen_silent(feed);
+    const bool is_due =
+        feed.next && !feed.is_given_up && !is_dead(feed) && !has_fallen_silent(feed) && !gets_only_flags(feed);
     return is_unheard(feed) || (is_due && feed.last_sample < at_);
   });
 }
@@ -105,7 +124,8 @@ std::vector<std::string> Seam::not_finished() const {
     const auto has_whole_rounds = [&](const ReceiverStatus& each) {
       return each.report.unlogged.within({log.committed, at_}).count() > 1;
     };
-    return !(is_dead(feed) || has_fallen_silent(feed)) || std::ranges::any_of(log.receivers, has_whole_rounds);
+    const bool stands_still = has_fallen_silent(feed) || (is_dead(feed) && log.committed == feed.logged_before);
+    return !stands_still || std::ranges::any_of(log.receivers, has_whole_rounds);
   });
 }
 

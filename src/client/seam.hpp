@@ -30,6 +30,8 @@ class Seam {
     Round logged_before = 0;
     bool is_given_up = false;
     bool old_has_heard = false;
+    bool next_has_flags = false;  // In the last round that was read.
+    Rounds old_flags;             // Each of these that was read of the old recording, up to the latest, had only flags.
     std::optional<Round> last_sample;  // That has been seen in the next recording.
     std::optional<Round> heard_from;   // No earlier than the first.
   };
@@ -38,12 +40,14 @@ class Seam {
   std::vector<std::string> names_of(const std::function<bool(const Feed&)>& is_meant) const;
   bool is_dead(const Feed& feed) const;
   bool has_fallen_silent(const Feed& feed) const;
+  bool gets_only_flags(const Feed& feed) const;
   bool is_unheard(const Feed& feed) const;
   Round end_of_flags(const Feed& feed) const;
 
   SwitchConsole& console_;
   Time began_at_;
   Round at_;
+  Round longest_dropout_;
   Status old_;
   Status next_;
   std::vector<Feed> feeds_;

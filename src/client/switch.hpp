@@ -40,8 +40,8 @@ class SwitchConsole {
   virtual Status ask(const Request& request) = 0;
   virtual Run fetch(const Status& run) = 0;
 
-  // Those of the feeds that have samples in their rounds; see client/sample_probe.hpp.
-  virtual std::set<LogId> have_samples(const Status& run, const std::map<LogId, Round>& rounds) = 0;
+  // Whether each feed has samples in its round, if that could be read; see client/sample_probe.hpp.
+  virtual std::map<LogId, bool> have_samples(const Status& run, const std::map<LogId, Round>& rounds) = 0;
 
   // These two give the next run those options, its end too, and return once it runs.
   virtual RunId start_recording(const NextRun& next, const RunOptions& old, Round from) = 0;

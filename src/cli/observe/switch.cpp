@@ -40,12 +40,12 @@ class Console final : public SwitchConsole {
     return {session_.view().plan(), session_.graph()};
   }
 
-  std::set<LogId> have_samples(const Status& run, const std::map<LogId, Round>& rounds) override {
+  std::map<LogId, bool> have_samples(const Status& run, const std::map<LogId, Round>& rounds) override {
     session_.view().choose({run.name, run.run});
     if (!session_.run_until([&] { return !session_.view().plan().logs.empty(); }, kLongestFailover)) return {};
     const SampleProbe probe(session_.view(), rounds);
     session_.run_until([&] { return probe.is_done(); }, kLongestFailover);
-    return probe.with_samples();
+    return probe.found();
   }
 
   RunId start_recording(const NextRun& next, const RunOptions& old, Round from) override {

@@ -100,6 +100,25 @@ TEST_F(Switching, ADeadAntennaHoldsNothingUp) {
   EXPECT_FALSE(goes_on("sky"));
 }
 
+// Bug: 5400
+TEST_F(Switching, AnAntennaThatSendsOnlyFlagsHoldsNothingUp) {
+  const Graph& old = recording("old", "aC");
+  const Round from = command.status_of("sky").logs[0].committed;
+  const Status host = cluster.submit(old, {.clock = {.rate = kRate}, .sources = old.sources, .from = from}).value();
+  chosen = {host.name, host.run};
+  world.run_for(2s);
+  const auto [process, view] = client();
+  auto& sender = process.emplace<FeedClient>(view, LogId{1}, from, kMiB);
+  sender.on_acked = [](const Acked&) {};
+  sender.on_refused = [](const Refused&) {};
+  const auto send_flags = [&](Round rounds) { sender.push(Buffer(std::string(rounds * kFrameBytes, '\x80'))); };
+  send_flags(2 * kRate);
+  process.emplace<Ticker>(process.loop(), 1s, [&] { send_flags(kRate); });
+  go_over({{"old", "next", recording("next", "aC")}});
+  EXPECT_FALSE(goes_on("old"));
+  process.kill();
+}
+
 // Bug: 4403
 TEST_F(Switching, TheOldRecordingGetsAFeedThatIsBehindUpToTheSeam) {
   sky->antenna("b").lateness = 3s;

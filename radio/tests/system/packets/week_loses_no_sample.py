@@ -196,8 +196,10 @@ with ReleaseLab() as c:
     c.start("switch", [c.program, *switch, "--at", at, *c.at])
     c.await_log("switch", "run sky2 records")
     c.kill("switch")
-    while b"has results beyond that time" in (done := c(*switch, "--at", at)).stderr:  # On a busy host.
+    if b"has results beyond that time" in (done := c(*switch, "--at", at)).stderr:  # On a busy host.
+        assert c.status("core")["outputs"][0]["saved"] > (change - START) * RATE + 100 + slices["core"], done
         change, at = time_to_change()
+        done = c(*switch, "--at", at)
     ok(done, "switch")
     states = [c.status(run)["state"] for run in ("sky", "core", "sky2", "core2")]
     assert states == ["done", "done", "running", "running"], states
