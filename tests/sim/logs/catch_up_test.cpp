@@ -108,6 +108,20 @@ TEST_F(CatchUp, APlainReadWaitsForAsLongAsTheOutputGetsNearerToItsCeiling) {
   process.kill();
 }
 
+// No timer may set the pace. Bug: 758
+TEST_F(CatchUp, AnUnpacedRunCatchesUpAt50000RoundsASecond) {
+  constexpr Round kLast = 100'000;
+  bool is_fast = false;
+  start(kUnfed, 0, kLast);
+  cluster.workload().round_cost = [&](NodeId) { return is_fast ? 1us : 500us; };
+  lose_all();
+  ASSERT_TRUE(world.run_until([&] { return output().least_sure_end() == kLast; }, world.now() + 10s));
+  ASSERT_LT(saved(), kLast / 10);
+  is_fast = true;
+  world.run_for(1800ms);
+  EXPECT_EQ(saved(), kLast);
+}
+
 TEST_F(CatchUp, ARestartedHolderHandsOnWhatItHasWithoutItsPartner) {
   start(kFed);
   feed({0, 2000});
