@@ -48,7 +48,7 @@ FolderStreams::FolderStreams(Loop& loop, fs::path machine_folder)
   if (unmoved.empty() && !fs::exists(folder_ / kStreamsFolder)) return;
   for (const StreamId id : streams_in(places().memory())) {
     Stream& stream = change(id, 0s);
-    stream.job = JobFile::parse(read_text(places_->memory(id) / JobFile::kName).value_or(""));
+    stream.job = JobFile::parse(read_text(places_->memory(id) / JobFile::kName).value_or(""), id);
     const auto marks = BookmarkFile::parse(read_text(places_->memory(id) / BookmarkFile::kName).value_or(""));
     stream.marks = marks.value_or(BookmarkFile{});
     stream.needed = stream.marks.needed();
@@ -84,11 +84,7 @@ const StreamPlaces& FolderStreams::places() {
   return places_.emplace(folder_);
 }
 
-StreamId FolderStreams::name_of(const StreamJob& job) const {
-  JobFile file{job};
-  file.job.rehearsal_origin_s = 0;
-  return name_of_stream(file.text());
-}
+StreamId FolderStreams::name_of(const StreamJob& job) const { return name_of_job(job); }
 
 std::vector<StreamId> FolderStreams::list() {
   std::vector<StreamId> ids;
@@ -147,14 +143,14 @@ std::vector<Bookmark> FolderStreams::bookmarks(StreamId id) {
   return found != streams_.end() ? found->second.marks.bookmarks : std::vector<Bookmark>();
 }
 
-StreamState FolderStreams::look(StreamId id) {
+StreamState FolderStreams::look_from(StreamId id, Round byte) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return {};
   Stream& stream = found->second;
   if (!stream.reader) return {.reception = Reception::absent, .trouble = trouble_};
   // Until the service has been told of a closing, it may yet start a receiver.
   const bool is_open = !stream.job.feeds.empty() || (!stream.spool && stream.save_at <= loop_.now());
-  return stream.reader->look(is_open, stream.job.opening, stream.needed);
+  return stream.reader->look(is_open, stream.job.opening, stream.needed, byte);
 }
 
 void FolderStreams::read(StreamId id, ByteSpan span, std::function<void(std::vector<SampleSpan>)> done) {
