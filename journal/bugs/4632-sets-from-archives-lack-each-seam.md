@@ -4,6 +4,6 @@
 
 **Cause.** Spans ended at multiples of `--every`, amid an integration's slices.
 
-**Fix.** A span ends with the results of the input up to such a multiple. A span that is cut by hand, in rounds, may still lack its first and last integration.
+**Fix.** A span ends with the results of the input up to such a multiple. A guest's first span was then at times only its lead-in, which `ms` refuses, so that is joined to the next. A span that is cut by hand, in rounds, may still lack its first and last integration.
 
 **Test.** `test_followed_spans_cut_no_integration` in `radio/tests/system/correlator/archive_serves_ms_and_dump_test.py`.

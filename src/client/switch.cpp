@@ -356,6 +356,7 @@ class Switch {
     const Round from = recording_->begun ? recording_->begun->options.from : first_to_record(old);
     next_host_ = console_.start_recording(recording_->next, recording_->carried, from);
     console_.tell(fmt::format("run {} records from round {}", recording_->next.name, from));
+    name_end(*recording_);
     if (!has_a_guest_begun() && is_under_way(old.state)) await_hearing();
     carry_pins(*recording_, at_round_);
   }
@@ -380,7 +381,15 @@ class Switch {
     const std::string& host = recording_ ? recording_->next.name : host_plan_.name;
     const Round from = console_.start_guest(guest.next, guest.carried, host, at_);
     console_.tell(fmt::format("run {} goes on from round {}", guest.next.name, from));
+    name_end(guest);
     carry_pins(guest, end_of(guest));
+  }
+
+  void name_end(const Pair& pair) {
+    if (pair.carried.rounds >= kForever) return;
+    console_.tell(
+        fmt::format("run {} ends near {}, as run {} would have; to go further, submit it again with a later --to",
+                    pair.next.name, first_second_from(pair.carried.rounds), pair.old.name));
   }
 
   // Those that reach beyond the old run's end. An exporter follows one run, and a guest's pin holds its own input.

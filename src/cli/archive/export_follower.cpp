@@ -10,6 +10,7 @@
 #include "archive/series.hpp"
 #include "cli/common/guest_flags.hpp"
 #include "cluster/follower_pins.hpp"
+#include "cluster/sample_holders.hpp"
 #include "core/checksum.hpp"
 #include "graph/results.hpp"
 #include "linux/archive/follower_notes.hpp"
@@ -225,7 +226,11 @@ class Follower {
   Round end_of_span() {
     if (span_end_ > next_) return span_end_;
     const ResultsOf results = [&](Rounds sampled) { return results_of(graph_, sampled); };
-    span_end_ = std::min(end_, results({0, (input_before(results, next_) / every_ + 1) * every_}).end);
+    Round input = (input_before(results, next_) / every_ + 1) * every_;
+    // A guest's outputs begin before its first results, and those rounds alone would make an archive of nothing.
+    const bool is_first = next_ == session_.view().plan().options.first_round();
+    while (is_first && results({input, kForever}).first <= next_) input += every_;
+    span_end_ = std::min(end_, results({0, input}).end);
     return span_end_;
   }
 
@@ -305,6 +310,7 @@ class Follower {
     if (options_.span.from.empty()) fmt::print(stderr, "{}", left_out_before(run->plan(), contents_, archived));
     if (contents_ == Contents::everything && next_ < end_)
       fmt::print(stderr, "{}", left_out_after(*run, contents_, archived));
+    if (next_ < end_) fmt::print(stderr, "{}", samples_left_out(run->plan()));
   }
 
   // It lets go only of what has been dealt with, or will never come.

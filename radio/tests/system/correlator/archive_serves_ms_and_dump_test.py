@@ -69,6 +69,11 @@ class FromAnArchive(Scratch):
         self.assertEqual(set().union(*(self.times_in("--archive", each) for each in spans.iterdir())),
                          self.times_in("--archive", self.folder / "whole"))
 
+        tidelock("submit", self.graph, *cluster[:2], "--name", "guest", "--feeds-of", "correlator",
+                 "--from", "2026-03-01T14:00:00.48")
+        tidelock("export", spans := self.folder / "guest", *cluster, "--run", "guest", "--follow", "--every", 480)
+        self.assertTrue(self.times_in("--archive", min(spans.iterdir())))
+
 
 if __name__ == "__main__":
     unittest.main()
