@@ -34,6 +34,7 @@ Trials then found that the command still excused too much: a feed with no source
 The old recording must have it up to the seam, and the next must have logged a sample beyond. An antenna is excused only while it is silent, and has given the old recording no sample since the command began.
 
 The evidence is a frame that has been read. Subtracting status's count of flags from its count of rounds looked cheaper, but any member of a log reports the rounds and only the head the flags, so a dead antenna would seem to have samples now and then.
+Nor is a frame enough where the cluster runs the receivers: the old run's may have supplied it, so one of the next run's own must have heard too. A simulated test of [4308](../bugs/4308-switch-flags-the-handover.md) showed that.
 It costs about three frames of each feed, and one in each look for a feed that has only flags.
 
 Every wait ends once nothing has moved for `--wait`. Until the time of the switch has come, the clock counts as movement, since the digitisers may be off.

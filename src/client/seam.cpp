@@ -11,15 +11,19 @@ bool has_hearing_receiver(const LogStatus& log) {
 
 }  // namespace
 
-Seam::Seam(SwitchConsole& console, const Status& old, const Graph& old_graph, Round at, std::set<LogId> given_up)
+Seam::Seam(SwitchConsole& console, const Status& old, const SwitchConsole::Run& recording, Round at,
+           std::set<LogId> given_up)
     : console_(console),
       began_at_(console.now()),
       at_(at),
-      longest_dropout_(static_cast<Round>(to_seconds(kLongestFailover) * old_graph.rate)),
+      longest_dropout_(static_cast<Round>(to_seconds(kLongestFailover) * recording.graph.rate)),
       old_(old) {
   for (LogId log = 0; log < old.logs.size(); ++log) {
-    if (old_graph.nodes.at(old.logs[log].node).is_attended()) continue;
-    feeds_.push_back({.old = log, .logged_before = old.logs[log].committed, .is_given_up = given_up.contains(log)});
+    if (recording.graph.nodes.at(old.logs[log].node).is_attended()) continue;
+    feeds_.push_back({.old = log,
+                      .has_source = recording.plan.options.sources.contains(log),
+                      .logged_before = old.logs[log].committed,
+                      .is_given_up = given_up.contains(log)});
   }
 }
 
@@ -30,6 +34,7 @@ void Seam::look(Status old, Status next) {
     const LogStatus& log = old_.logs.at(feed.old);
     const auto same = std::ranges::find(next_.logs, log.name, &LogStatus::name);
     if (same != next_.logs.end()) feed.next = static_cast<LogId>(same - next_.logs.begin());
+    feed.next_receiver_has_heard |= same != next_.logs.end() && has_hearing_receiver(*same);
     feed.old_has_heard |= feed.is_given_up && has_hearing_receiver(log);
     // That sample was found a look ago, so the flags before it have been counted.
     if (feed.last_sample && !feed.heard_from) feed.heard_from = std::min(*feed.last_sample, end_of_flags(feed));
@@ -85,16 +90,20 @@ bool Seam::gets_only_flags(const Feed& feed) const { return feed.old_flags.count
 // Status never calls a feed silent that has no source, since its senders may take turns.
 bool Seam::is_dead(const Feed& feed) const {
   const LogStatus& log = old_.logs[feed.old];
-  const bool has_no_sender = log.open && !old_.options.sources.contains(feed.old) && !has_hearing_receiver(log) &&
+  const bool has_no_sender = log.open && !feed.has_source && !has_hearing_receiver(log) &&
                              log.committed == feed.logged_before && console_.now() > began_at_ + kLongestFailover;
   return !feed.old_has_heard && (has_fallen_silent(feed) || gets_only_flags(feed) || has_no_sender);
 }
 
 // The next recording may be unable to log a feed that was given up until the old one has let go of its samples.
+// And samples in its log may have come from the old recording's receivers, which are about to be closed.
 bool Seam::is_unheard(const Feed& feed) const {
-  if (!feed.next || feed.heard_from) return false;
-  if (feed.is_given_up) return feed.old_has_heard && !has_hearing_receiver(next_.logs[*feed.next]);
-  return !is_dead(feed);
+  if (!feed.next) return false;
+  const auto is_listening = [](const ReceiverStatus& each) { return each.listing == Listing::listening; };
+  const bool has_receiver = std::ranges::any_of(next_.logs[*feed.next].receivers, is_listening);
+  if (feed.is_given_up)
+    return feed.old_has_heard && !feed.next_receiver_has_heard && (has_receiver || !feed.heard_from);
+  return !is_dead(feed) && (!feed.heard_from || (has_receiver && !feed.next_receiver_has_heard));
 }
 
 Round Seam::end_of_flags(const Feed& feed) const { return next_.options.from + next_.logs.at(*feed.next).flagged; }

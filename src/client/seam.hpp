@@ -11,7 +11,8 @@ namespace tidelock {
 class Seam {
  public:
   // `given_up` has the old feeds that the operator leaves waiting.
-  Seam(SwitchConsole& console, const Status& old, const Graph& old_graph, Round at, std::set<LogId> given_up);
+  Seam(SwitchConsole& console, const Status& old, const SwitchConsole::Run& recording, Round at,
+       std::set<LogId> given_up);
 
   void look(Status old, Status next);
 
@@ -27,9 +28,11 @@ class Seam {
   struct Feed {
     LogId old = 0;
     std::optional<LogId> next;  // Nothing if it is retired.
+    bool has_source = false;    // In the old recording.
     Round logged_before = 0;
     bool is_given_up = false;
     bool old_has_heard = false;
+    bool next_receiver_has_heard = false;
     bool next_has_flags = false;  // In the last round that was read.
     Rounds old_flags;             // Each of these that was read of the old recording, up to the latest, had only flags.
     std::optional<Round> last_sample;  // That has been seen in the next recording.

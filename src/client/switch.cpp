@@ -352,7 +352,7 @@ class Switch {
 
   void start_recording() {
     const Status old = status(host_);
-    seam_.emplace(console_, old, host_graph_, at_round_, given_up_);
+    seam_.emplace(console_, old, SwitchConsole::Run{host_plan_, host_graph_}, at_round_, given_up_);
     const Round from = recording_->begun ? recording_->begun->options.from : first_to_record(old);
     next_host_ = console_.start_recording(recording_->next, recording_->carried, from);
     console_.tell(fmt::format("run {} records from round {}", recording_->next.name, from));
