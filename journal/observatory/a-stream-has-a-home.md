@@ -10,7 +10,7 @@ A lost machine's feed so logged a neighbour's samples (4106), took a neighbour's
 | **A stream to one address, whose node names a machine, is heard on that machine's host alone.** | Chosen. It is what the manual already said. |
 
 `cluster/stream_home` has the rule. The coordinator asks it before it lists a machine, an agent before it takes up another run's stream, and a head before it asks another run's machines.
-A multicast group or `standby = true` says that any machine hears the same. A name that the cluster does not know is ignored only if all its machines share one host.
+A multicast group or `standby = true` says that any machine hears the same, and so does an earlier run's standby for that command. A name that the cluster does not know is ignored only if all its machines share one host.
 
 Nobody then listens while that machine is down, so nobody can say that the antenna is silent. The head now takes a feed for silent if nobody listens, and nothing has come for `--hold`.
 

@@ -1,7 +1,6 @@
 #include "agent/sources/receivers.hpp"
 
 #include "agent/sources/placeholders.hpp"
-#include "cluster/stream_home.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -51,6 +50,11 @@ FeedList Receivers::list_of(LogId id) const {
   return list;
 }
 
+// A run that gave the command a standby has said that it hears the same antenna on every machine.
+bool Receivers::is_its_stream_on(MachineId machine, LogId id, const StreamHome& home) const {
+  return home.admits(machine) || with_standbys_.contains(command_of(plan_, id));
+}
+
 // A machine that another run lists for the same command may have samples, and have yet to report them to this run.
 FeedList Receivers::suppliers_of(LogId id) const {
   FeedList list = list_of(id);
@@ -58,7 +62,7 @@ FeedList Receivers::suppliers_of(LogId id) const {
   std::set<MachineId> machines(list.machines.begin(), list.machines.end());
   const StreamHome home(plan_, *graph_, id);
   for (auto [next, end] = listed_by_others_.equal_range(command_of(plan_, id)); next != end; ++next) {
-    if (next->second < plan_.machines.size() && home.admits(next->second)) machines.insert(next->second);
+    if (next->second < plan_.machines.size() && is_its_stream_on(next->second, id, home)) machines.insert(next->second);
   }
   list.machines.assign(machines.begin(), machines.end());
   return list;
@@ -95,6 +99,7 @@ void Receivers::learn_sampling() {
 void Receivers::note_other_runs(const ClusterMap& map) {
   rivals_.clear();
   listed_by_others_.clear();
+  with_standbys_.clear();
   if (plan_.options.sources.empty()) return;
   set_aside_.clear();
   for (const auto& [id, straggler] : map.stragglers) {
@@ -102,6 +107,9 @@ void Receivers::note_other_runs(const ClusterMap& map) {
   }
   for (const auto& [run, other] : map.runs) {
     if (run == plan_.run) continue;
+    for (const auto& [feed, source] : other.options.sources) {
+      if (source.standby && feed < other.logs.size()) with_standbys_.insert(command_of(other, feed));
+    }
     for (const auto& [feed, list] : other.listed) {
       if (!other.has_receiver(feed)) continue;
       const std::string command = command_of(other, feed);
@@ -123,7 +131,8 @@ void Receivers::take_up_streams() {
   for (const auto& [id, source] : plan_.options.sources) {
     if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
     const StreamJob job = job_of(id);
-    if (std::ranges::count(streams, streams_->name_of(job)) > 0 && StreamHome(plan_, *graph_, id).admits(access_.self))
+    if (std::ranges::count(streams, streams_->name_of(job)) > 0 &&
+        is_its_stream_on(access_.self, id, StreamHome(plan_, *graph_, id)))
       feed_of(id).own.take_up(job, plan_.options.rounds);
   }
 }

@@ -10,6 +10,7 @@
 #include "cluster/cluster_map.hpp"
 #include "cluster/directive.hpp"
 #include "cluster/report.hpp"
+#include "cluster/stream_home.hpp"
 #include "graph/sampling.hpp"
 #include "log/service.hpp"
 
@@ -51,6 +52,7 @@ class Receivers {
 
   Feed& feed_of(LogId id);
   FeedList list_of(LogId id) const;
+  bool is_its_stream_on(MachineId machine, LogId id, const StreamHome& home) const;
   FeedList suppliers_of(LogId id) const;
   StreamJob job_of(LogId id) const;
   void learn_sampling();
@@ -77,6 +79,7 @@ class Receivers {
   std::uint64_t taken_up_for_ = 0;  // The submission.
   std::vector<Rival> rivals_;
   std::multimap<std::string, MachineId> listed_by_others_;  // By the receiver's command.
+  std::set<std::string> with_standbys_;                     // The commands of other runs.
   std::set<MachineId> set_aside_;
   std::map<LogId, Feed> feeds_;
   Sessions<Session> sessions_;

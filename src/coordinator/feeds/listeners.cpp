@@ -27,14 +27,18 @@ std::vector<double> written_per_s(const Plan& plan, const Graph& graph) {
   return bytes;
 }
 
-// By machine, in seconds. One that is down or has yet to report has what it had.
-std::map<MachineId, double> backlogs_of(const Plan& plan, const Graph& graph, const RunReports& reports) {
+using DownFor = std::function<Duration(LogId, MachineId)>;
+
+// By machine, in seconds. One that is down or has yet to report has what it had, until it has been awaited so long.
+std::map<MachineId, double> seconds_waiting_on(const Plan& plan, const Graph& graph, const RunReports& reports,
+                                               const DownFor& down_for) {
   std::map<MachineId, double> backlogs;
   for (const auto& [feed, machines] : plan.listed) {
     const double rate = bytes_per_s(plan.options, graph, feed);
     for (const auto& [id, listing] : machines) {
       const ReceiverReport* report = plan.machines[id].up ? reports.receiver(id, feed) : nullptr;
-      double seconds = plan.backlog_s.contains(id) ? plan.backlog_s.at(id) / kBacklogMargin : 0;
+      const bool is_awaited = plan.backlog_s.contains(id) && down_for(feed, id) < plan.backlog_s.at(id) * 1s;
+      double seconds = is_awaited ? plan.backlog_s.at(id) / kBacklogMargin : 0;
       if (report != nullptr) seconds = rate > 0 ? static_cast<double>(report->unlogged_bytes) / rate : 0;
       backlogs[id] = std::max(backlogs[id], seconds);
     }
@@ -44,8 +48,7 @@ std::map<MachineId, double> backlogs_of(const Plan& plan, const Graph& graph, co
 
 // They are in the plan, since the machine that goes down may be both the head and the coordinator. All are noted at
 // once, and with a margin, so that a wait changes the plan only a few times.
-void note_backlogs(Plan& plan, const Graph& graph, const RunReports& reports) {
-  const std::map<MachineId, double> backlogs = backlogs_of(plan, graph, reports);
+void note_backlogs(Plan& plan, const std::map<MachineId, double>& backlogs) {
   const auto is_misjudged = [&](const auto& entry) {
     const double seconds = std::min<double>(entry.second, plan.bridge_s);
     if (!plan.backlog_s.contains(entry.first)) return seconds > to_seconds(kTurn);
@@ -374,7 +377,10 @@ void Listeners::steer(Plan& plan, const Graph& graph, const RunReports& reports,
   if (feeds_.empty()) return;
   if (plan.options.bridge_s) plan.bridge_s = *plan.options.bridge_s;
   if (plan.bridge_s == 0 && !reports.calling_roll()) plan.bridge_s = default_bridge_s(plan, graph, reports);
-  note_backlogs(plan, graph, reports);
+  const auto down_for = [&](LogId feed, MachineId id) -> Duration {
+    return feeds_.contains(feed) && feeds_.at(feed).down_at.contains(id) ? now - feeds_.at(feed).down_at.at(id) : 0s;
+  };
+  note_backlogs(plan, seconds_waiting_on(plan, graph, reports, down_for));
 }
 
 std::vector<MachineId> Listeners::covering(LogId feed) const {

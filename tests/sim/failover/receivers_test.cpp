@@ -17,7 +17,6 @@ struct Receiving : SmallRun {
   static constexpr Round kRate = 200;
   static constexpr Round kBytesPerS = kRate * kFrameBytes;
   static constexpr std::size_t kPacketBytes = 24;
-  static constexpr const char* kToAGroup = "listen --listen 239.0.0.1:7148 {node}";  // Any machine may be tried.
 
   std::size_t frame_bytes = kFrameBytes;  // With any other, the log cannot be judged.
   std::optional<Sky> sky;
@@ -401,7 +400,7 @@ TEST_F(Receiving, AMachineThatIsDownIsAwaitedWhileItsSuccessorsHoldAllTheirSampl
 // Bug: 2981
 TEST_F(Receiving, AReceiverThatIsListedAgainWhileItEndsRelievesNoOther) {
   prepare("abcd");
-  options.sources[kFeed] = {kToAGroup, false, SourceKind::receiver};
+  options.sources[kFeed] = {"listen --listen 239.0.0.1:7148 {node}", false, SourceKind::receiver};
   observe();
   SimMachine& home = head();
   const std::vector<MachineId> at_home = listeners();
@@ -579,6 +578,18 @@ TEST_F(Unicast, AnAgentThatRestartsOffersAFeedNoOtherFeedsStreamThoughTheirComma
   }
 }
 
+// Bug: 5302
+TEST_F(Unicast, ABacklogThatWasAwaitedInVainIsNotAwaitedByTheNextHead) {
+  observe();
+  cluster.machine("m4").streams().read_time = 1h;
+  world.run_for(30s);
+  cut_power({"m4"});
+  EXPECT_GT(worst_lag(60s), 55s);
+  ASSERT_LT(lag(), 1s);
+  head().computer().cut_power();
+  EXPECT_LT(worst_lag(20s), 14s);
+}
+
 TEST_F(Unicast, ADrainWaitsUntilTheAntennaIsSilent) {
   observe();
   ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = "m4", .standing = Standing::drained}, 10s));
@@ -612,9 +623,7 @@ TEST_F(Receiving, AStoppedRunsBacklogStaysUntilItIsResumed) {
 }
 
 TEST_F(Receiving, WhatAStoppedRunKeptIsLoggedToANewOne) {
-  prepare("abcde");
-  options.sources[kFeed].command = kToAGroup;
-  observe();
+  begin("abcde");
   SimMachine& holder = twin();
   const ByteSpan backlog = soon(100ms, 5s);
   holder.computer().kill_all();
@@ -668,11 +677,9 @@ struct GivingUp : Receiving {
     prepare("abcde");
     const std::string text = fmt::format(
         "name = 'sky'\nrate = {}\ndefaults = {{ frame = {}, params.start = {} }}\n"
-        "[[node]]\nname = 'in0'\nstage = 'input'\nreceiver = 'listen --listen 239.0.0.1:7148 {{node}}'\nstandby = "
-        "false\n",
+        "[[node]]\nname = 'in0'\nstage = 'input'\nreceiver = 'listen {{node}}'\n",
         kRate, kFrameBytes, cluster.machine("m0").computer().unix_time() / 1s + 2);
     graph = command.graphs["sky"] = parse_graph(text, "sky.toml", cluster.workload().catalog);
-    options.sources[kFeed].command = kToAGroup;
     observe();
     holder = &twin();
     const std::array off{&head(), &member(kFeed, &member(kFeed, 1) == holder ? 2 : 1)};
