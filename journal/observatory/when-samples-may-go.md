@@ -14,10 +14,11 @@
 
 ## Options that lost
 
-None was measured; they lost on paper.
+The first was built. The others lost on paper.
 
 | option | why not |
 |---|---|
+| Hold only the feeds that a guest follows, each by itself | An export's pin begins where every feed has rounds, so it missed some that it read, and `guests_test.py` failed. And a guest that waits for one feed would lose the others. |
 | Refuse `delete` while any machine is down | Operators would learn to give the option always. |
 | Go by the reports alone | A machine that is rebooting reports nothing, which is the case that lost samples. |
 | Keep each round for a retention's time from when it was logged | A guest at 2.5 times real time needs 40 minutes for an hour's wait, and a retention may be one. A new coordinator would not know the times. |

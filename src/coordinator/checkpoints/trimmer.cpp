@@ -62,14 +62,20 @@ Round Trimmer::unwanted_input(const Plan& plan, const RunReports& reports, LogId
   return is_out_of_room ? read : std::min(read, cuts_.start_of_outputs(part, plan));
 }
 
+// One round for all feeds, since a guest waits for the last of its own, and a pin begins where every log has rounds.
 // A run with no rate has no real time for a guest to keep.
-Round Trimmer::unwanted_by_guests(const Plan& plan, LogId feed, const Others& others) const {
+Round Trimmer::unwanted_by_guests(const Plan& plan, const Others& others) const {
   const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : graph_.rate;
-  if (others.is_out_of_room || rate <= 0 || !others.needed_by_guests.contains(feed)) return kForever;
-  const Round needed = others.needed_by_guests.at(feed);
-  const Turn& turn = turns_[feed];
-  const double sampled = std::min(std::ceil(rate * to_seconds(kTrimPeriod)), static_cast<double>(turn.grown));
-  return std::max(needed - std::min(needed, plan.options.retain), turn.trimmed + static_cast<Round>(sampled));
+  if (others.is_out_of_room || rate <= 0 || others.needed_by_guests.empty()) return kForever;
+  Round needed = kForever;
+  Round trimmed = kForever;
+  double sampled = std::ceil(rate * to_seconds(kTrimPeriod));
+  for (const auto& [feed, first] : others.needed_by_guests) {
+    needed = std::min(needed, first);
+    trimmed = std::min(trimmed, turns_.at(feed).trimmed);
+    sampled = std::min(sampled, static_cast<double>(turns_.at(feed).grown));
+  }
+  return std::max(needed - std::min(needed, plan.options.retain), trimmed + static_cast<Round>(sampled));
 }
 
 // The count can miss the moment before a head fails, so a new epoch is taken for a flag.
@@ -94,6 +100,7 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
   if (plan.options.retain == kForever) return false;
   bool any = false;
   if (now >= turn_ends_) begin_turn(plan, now);
+  const Round past_guests = unwanted_by_guests(plan, others);
   for (LogId log = plan.logs.size(); log-- > 0;) {  // The outputs first, since the feeds go by them.
     LogLayout& layout = plan.logs[log];
     if (layout.borrowed) continue;
@@ -105,9 +112,9 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
     // Output before the cut's own would hold input back to an earlier one, though nobody has asked for it.
     const Round cut = cuts_.needed_from(part);
     const Round needed = cuts_.are_records_sparse(plan) ? cuts_.shape().round_at(graph_.log(log).node, cut) : cut;
-    const Round unwanted = layout.is_feed ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room),
-                                                     unwanted_by_guests(plan, log, others))
-                                          : std::min(committed - std::min(committed, plan.options.retain), needed);
+    const Round unwanted = layout.is_feed
+                               ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room), past_guests)
+                               : std::min(committed - std::min(committed, plan.options.retain), needed);
     if (unwanted > layout.trimmed) {
       any = true;
       layout.trimmed_under = plan.options.retain;

@@ -41,7 +41,7 @@ class Trimmer {
   };
 
   void begin_turn(const Plan& plan, Time now);
-  Round unwanted_by_guests(const Plan& plan, LogId feed, const Others& others) const;
+  Round unwanted_by_guests(const Plan& plan, const Others& others) const;
   Round end_of_flags(LogId feed);
   Round round_now(const Plan& plan, NodeId node) const;
   Round unwanted_input(const Plan& plan, const RunReports& reports, LogId feed, bool is_out_of_room);

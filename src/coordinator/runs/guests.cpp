@@ -237,16 +237,20 @@ void add_input_read(const Plan& plan, const RunSteering& run, const RunReports& 
 void add_input_needed(const Plan& plan, const RunSteering* run, const Plan& host, std::map<LogId, Round>& firsts) {
   if (plan.ended() || host.options.retain == kForever) return;
   const bool is_counted = run != nullptr && run->progress().logs.size() == run->graph().log_count();
+  std::map<LogId, Round> own;
+  bool is_overtaken = false;
   for_each_shared_feed(plan, host, [&](LogId log, LogId theirs) {
-    Round first = plan.options.guest->cut();
-    if (is_counted) {
-      const NodeId node = run->graph().log(log).node;
-      if (host.logs[theirs].trimmed > std::max(first, run->progress().furthest[node])) return;
-      first = std::max(first, run->cuts().needed_from(run->cuts().shape().part[node]));
-    }
-    Round& least = firsts.try_emplace(theirs, first).first->second;
-    least = std::min(least, first);
+    Round& first = own[theirs] = plan.options.guest->cut();
+    if (!is_counted) return;
+    const NodeId node = run->graph().log(log).node;
+    is_overtaken |= host.logs[theirs].trimmed > std::max(first, run->progress().furthest[node]);
+    first = std::max(first, run->cuts().needed_from(run->cuts().shape().part[node]));
   });
+  if (is_overtaken) return;
+  for (const auto& [feed, first] : own) {
+    Round& least = firsts.try_emplace(feed, first).first->second;
+    least = std::min(least, first);
+  }
 }
 
 std::string why_guest_fell_out(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const Progress& progress,
