@@ -8,4 +8,4 @@
 
 **Test.** `AFailedRunKeepsAllThoughOneDiskSlowlyRunsOutOfRoom`, in `tests/sim/logs/promised_room_test.cpp`.
 
-**Found by** a trial.
+**Found by** a trial. Another, 5000, showed the disk that fills slowly.

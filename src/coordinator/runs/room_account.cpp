@@ -196,10 +196,17 @@ RoomAccount::RoomAccount(const Plan& plan, const Graph& graph, const RunReports&
   add_claims(others_, own, -1);
 }
 
+// Receivers get their bridge only if their margin is left too. Where not even that is free, they could write nothing.
 double RoomAccount::left_for_others(MachineId id) const {
-  if (plan_.options.guest) return others_[id].wanted_bytes + kFileBytes / 2;  // Its host may be resumed.
-  if (!is_a_recording(plan_.options)) return others_[id].wanted_bytes;
-  return fits(id) ? 0 : others_[id].needed_bytes;
+  const RoomClaim& others = others_[id];
+  const auto free_bytes = static_cast<double>(reports_.free_bytes(id).value_or(0));
+  const bool has_bridge =
+      others.waiting_bytes > 0 && free_bytes >= others.needed_bytes - others.bridge_bytes + kReceiversLeaveBytes;
+  const double margin_bytes = has_bridge ? kReceiversLeaveBytes : 0;
+  if (plan_.options.guest) return others.wanted_bytes + margin_bytes + kFileBytes / 2;  // Its host may be resumed.
+  if (!is_a_recording(plan_.options)) return others.wanted_bytes + margin_bytes;
+  if (fits(id)) return 0;
+  return has_bridge ? others.wanted_bytes + margin_bytes : others.needed_bytes;
 }
 
 // They stop short of the run's own checkpoint, without which nothing could be trimmed.

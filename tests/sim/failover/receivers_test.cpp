@@ -665,6 +665,28 @@ TEST_F(Receiving, AnotherRunsMistakeClosesNoReceiverOfAFeedThatWaits) {
   EXPECT_EQ(count_running("listen "), 1);
 }
 
+// Bug: 5105
+TEST_F(Receiving, AnotherRunLeavesTheBridgeWithTheMarginThatReceiversKeep) {
+  constexpr std::uint64_t kMarginBytes = 256 * kMiB;  // As in linux/streams/shelver.cpp.
+  prepare("abc");
+  options.bridge_s = 30;
+  options.retain = 10 * kRate;
+  observe();
+  SimMachine& listener = twin();
+  const std::uint64_t least_bytes = listener.streams().room_to_leave() + kMarginBytes + 30 * kBytesPerS;
+  for (SimMachine& each : cluster.machines()) {
+    Drive& drive = each.computer().drive();
+    drive.set_size(drive.used_bytes() + least_bytes + 16 * kMiB);
+  }
+  world.run_for(1s);
+  const Graph filler = parse_graph("node = [{ name = 'wide', stage = 'input', frame = 65536 }]", "filler.toml",
+                                   cluster.workload().catalog);
+  ASSERT_TRUE(cluster.submit(filler, {.clock = {.rate = 50}, .synthetic = 1, .machines = 3}, 60s, "filler"));
+  world.run_for(20s);
+  EXPECT_GT(status().logs[kFeed].committed, 0U);
+  EXPECT_GE(listener.computer().drive().free_bytes() + kMiB, least_bytes);
+}
+
 // The guest needs 0.4 of a core, for a second node that its host has not.
 struct AGuestAfterAWait : Receiving {
   static constexpr Round kRetained = 10 * kRate;
