@@ -14,11 +14,12 @@
 
 ## Options that lost
 
-The first was built. The others lost on paper.
+The first two were built. The others lost on paper.
 
 | option | why not |
 |---|---|
 | Hold only the feeds that a guest follows, each by itself | An export's pin begins where every feed has rounds, so it missed some that it read, and `guests_test.py` failed. And a guest that waits for one feed would lose the others. |
+| Take each failover for a flag, since the count can miss a head's last moment | A head that returned kept a few rounds that the log had had, and so barred a drain for the rest of the run. |
 | Refuse `delete` while any machine is down | Operators would learn to give the option always. |
 | Go by the reports alone | A machine that is rebooting reports nothing, which is the case that lost samples. |
 | Keep each round for a retention's time from when it was logged | A guest at 2.5 times real time needs 40 minutes for an hour's wait, and a retention may be one. A new coordinator would not know the times. |
@@ -30,11 +31,12 @@ The first was built. The others lost on paper.
 
 - After a wait, the disks hold the retention and what the slowest guest has yet to read. A guest that keeps up costs the rounds since its last saved checkpoint.
 - A listener that died bars `delete`, and a `read --kept` that meets a flag, until it is back or forgotten.
-- A machine that returns keeps all its trimmed samples before the feed's last flag or failover, though the log may have had most of them.
+- A machine that returns keeps all its trimmed samples before the feed's last flag, though the log may have had most of them.
 - Plans have two more fields. One that an earlier release stored knows its holders only once they have reported.
 
 ## Left
 
 - Only guests hold input after a wait. A `read --follow`, a trigger, or a guest that is stopped has just the retention, which a backlog can pass in seconds.
+- Flags that a head commits in the moment before it fails are not counted. If no more follow, and their samples' machine stays away beyond the retention, it deletes those.
 - A run with no rate at all holds nothing for its guests.
 - The folder of a receiver started by hand is no machine's, so `delete` neither asks nor removes it.

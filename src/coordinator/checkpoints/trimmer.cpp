@@ -13,6 +13,15 @@ Round reached_by(NodeId node, const Plan& plan, const Progress& progress) {
                   node < progress.furthest.size() ? progress.furthest[node] : 0);
 }
 
+// The stretch begins anew whenever the plan's count of flags rises, so it can grow while that is all there are. An
+// earlier release's plan may have a count, and no stretch.
+void note_unflagged(Plan& plan, LogId feed, const Progress::Mark& mark, Round end) {
+  Rounds& unflagged = plan.logs[feed].unflagged;
+  const Round noted = plan.flagged.contains(feed) ? plan.flagged.at(feed).total : 0;
+  if (noted > 0 && unflagged.first == 0) unflagged.first = mark.committed;
+  unflagged.end = std::max(unflagged.first, mark.flagged == noted ? end : unflagged.end);
+}
+
 }  // namespace
 
 std::string why_it_cannot_resume(const Plan& plan, const Graph& graph, const Progress& progress,
@@ -78,15 +87,6 @@ Round Trimmer::unwanted_by_guests(const Plan& plan, const Others& others) const 
   return std::max(needed - std::min(needed, plan.options.retain), trimmed + static_cast<Round>(sampled));
 }
 
-// The count can miss the moment before a head fails, so a new epoch is taken for a flag.
-Round Trimmer::end_of_flags(LogId feed) {
-  const Progress::Mark& mark = progress_.logs[feed];
-  const Flags present{mark.epoch, mark.flagged, mark.committed};
-  Flags& flags = flags_.try_emplace(feed, present).first->second;
-  if (flags.epoch != present.epoch || flags.count != present.count) flags = present;
-  return flags.end;
-}
-
 void Trimmer::begin_turn(const Plan& plan, Time now) {
   turn_ends_ = now + kTrimPeriod;
   turns_.resize(plan.logs.size());
@@ -104,7 +104,6 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
   for (LogId log = plan.logs.size(); log-- > 0;) {  // The outputs first, since the feeds go by them.
     LogLayout& layout = plan.logs[log];
     if (layout.borrowed) continue;
-    const Round flags_end = layout.is_feed ? end_of_flags(log) : kForever;
     // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
     if (layout.trimmed > turns_.at(log).trimmed) continue;
     const PartId part = cuts_.shape().part[graph_.log(log).node];
@@ -118,7 +117,7 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
     if (unwanted > layout.trimmed) {
       any = true;
       layout.trimmed_under = plan.options.retain;
-      if (unwanted > flags_end) layout.unflagged = {flags_end, unwanted};
+      if (layout.is_feed) note_unflagged(plan, log, progress_.logs[log], unwanted);
     }
     layout.trim(unwanted, others.held);
   }

@@ -33,16 +33,9 @@ class Trimmer {
     Round committed = kForever;
     Round grown = 0;  // In the turn before.
   };
-  // One feed's count of flagged rounds, as it last changed.
-  struct Flags {
-    Epoch epoch = 0;
-    Round count = 0;
-    Round end = 0;  // No round from this on has any.
-  };
 
   void begin_turn(const Plan& plan, Time now);
   Round unwanted_by_guests(const Plan& plan, const Others& others) const;
-  Round end_of_flags(LogId feed);
   Round round_now(const Plan& plan, NodeId node) const;
   Round unwanted_input(const Plan& plan, const RunReports& reports, LogId feed, bool is_out_of_room);
   Round heard_by_writer(const Plan& plan, const RunReports& reports, LogId feed);
@@ -52,7 +45,6 @@ class Trimmer {
   const CutKeeper& cuts_;
   Time turn_ends_ = -kNever;
   std::vector<Turn> turns_;  // By log.
-  std::map<LogId, Flags> flags_;
   std::map<LogId, Round> heard_;
 };
 

@@ -193,7 +193,15 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
   for (NodeId node = 0; node < shape.part.size(); ++node)
     fronts[shape.part[node]] = std::max(fronts[shape.part[node]], run.progress().furthest[node]);
 
-  double lacking_rounds = 0;  // Some member has no room for so many, though other machines may have.
+  // A fit counts the rounds of all the logs on a disk, so a narrow feed goes by the widest.
+  double widest_bytes = 1;
+  for (const LogLayout& log : plan.logs) {
+    if (log.is_feed && !log.borrowed) widest_bytes = std::max<double>(widest_bytes, log.frame_bytes);
+  }
+  const double patience_s = plan.state == RunState::failed_but_logging ? to_seconds(RunSteering::kRoomPatience) : 0;
+  const double soon =
+      std::max({2.0, kLeastLeadBytes / widest_bytes, RoomAccount::kTrimLagS * rate}) + patience_s * rate;
+  bool lacks_room = false;  // Some member does, though other machines may not.
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     if (layout.borrowed) continue;
@@ -201,11 +209,8 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
     const double fewest = std::max(0.0, std::min(fit.beside_others, fit.beside_its_graph));
     if (layout.is_feed && rate > 0 && fewest < static_cast<double>(kForever))
       limits.seconds_of_room = std::min(fewest / rate, limits.seconds_of_room.value_or(fewest / rate));
-    const double rounds_to_trim = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, RoomAccount::kTrimLagS * rate});
-    const double patience_s = plan.state == RunState::failed_but_logging ? to_seconds(RunSteering::kRoomPatience) : 0;
-    const double soon = rounds_to_trim + patience_s * rate;
     limits.are_near |= fit.on_any_members < soon;
-    if (layout.is_feed && fewest < soon) lacking_rounds = std::max(lacking_rounds, soon);
+    lacks_room |= layout.is_feed && fewest < soon;
     if (layout.tail.state != TailState::open && !plan.expects_more(log)) continue;
 
     const Round committed = run.progress().committed(log);
@@ -218,7 +223,7 @@ FeedLimits feed_limits(const Plan& plan, const RunSteering& run, const RunReport
     limits.ends[log] = std::min(for_graph, for_others);
     if (for_others < for_graph || fit.beside_others < account.shares()) limits.for_others.insert(log);
   }
-  limits.are_near |= lacking_rounds > 0 && !can_go_round(lacking_rounds, plan, rooms, reports, account);
+  limits.are_near |= lacks_room && !can_go_round(soon, plan, rooms, reports, account);
   return limits;
 }
 

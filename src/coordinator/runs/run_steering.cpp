@@ -201,6 +201,8 @@ void RunSteering::note_flagged(Plan& plan) {
   }
   for (LogId log = 0; log < progress_.logs.size() && (!plan.under_way() || loop_.now() >= note_flagged_at_); ++log) {
     const Progress::Mark& mark = progress_.logs[log];
+    if (mark.flagged > (plan.flagged.contains(log) ? plan.flagged.at(log).total : 0))
+      plan.logs[log].unflagged = {mark.committed, mark.committed};
     plan.note_flagged(log, {mark.flagged, mark.epoch, mark.flagged_before});
   }
 }

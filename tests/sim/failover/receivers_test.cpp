@@ -644,6 +644,20 @@ TEST_F(SamplesLeft, StayThoughTheirFlagsHaveBeenTrimmedButNotThoseThatWereLogged
   EXPECT_LT(kept_bytes(), 15 * kBytesPerS);  // The log took so long to get over its wait.
 }
 
+// Bug: 5300
+TEST_F(SamplesLeft, AreNoneWhenAHeadOrCoordinatorReturnsAfterTheRetention) {
+  prepare("abcde");
+  options.retain = 5 * kRate;
+  observe();
+  SimMachine& away = head();
+  for (SimMachine* each : {&away, &cluster.machine("m0")}) each->computer().kill_all();
+  world.run_for(30s);
+  ASSERT_GT(log(kFeed).trimmed, 30 * kRate);
+  for (SimMachine* each : {&away, &cluster.machine("m0")}) each->start();
+  world.run_for(10s);
+  EXPECT_EQ(kept_bytes(), 0);
+}
+
 // Bug: 4703
 TEST_F(Receiving, AnotherRunsMistakeClosesNoReceiverOfAFeedThatWaits) {
   prepare("abcde");

@@ -176,6 +176,28 @@ TEST_F(PromisedRoom, AFailedRunKeepsAllThoughOneDiskSlowlyRunsOutOfRoom) {
   EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
 }
 
+// Bug: 5301
+TEST_F(PromisedRoom, ANarrowFeedBesideAWideOneIsNoLackOfRoom) {
+  add("abc", 512);
+  break_the_stage();
+  const Graph both = parse_graph(fmt::format(R"(
+node = [{{ name = "dish", stage = "input", frame = {}, source = "{{from}}" }},
+        {{ name = "orders", stage = "input", frame = 64, source = "{{from}}" }},
+        {{ name = "sum", stage = "mix", params = {{ seed = 2 }} }}]
+link = [{{ from = "dish", to = "sum", frame = {} }}, {{ from = "orders", to = "sum", frame = 64 }}]
+output = [{{ name = "out", from = "sum", frame = 256 }}])",
+                                             kFrame, kFrame),
+                                 "g.toml", cluster.workload().catalog);
+  RunOptions options = retaining(4);
+  options.machines = 3;
+  options.sources = both.sources;
+  const RunId sky = cluster.submit(both, options, 60s, "sky").value().run;
+  world.run_for(25s);
+  const Status status = status_of(sky);
+  ASSERT_EQ(status.state, RunState::failed_but_logging);
+  EXPECT_EQ(status.logs[kFeed].trimmed, 0U);
+}
+
 // The parameter is whether the machine returns.
 struct OneFullAndOneAway : PromisedRoom, testing::WithParamInterface<bool> {};
 
