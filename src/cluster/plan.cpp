@@ -221,6 +221,8 @@ void check_plan(const Plan& plan) {
     well_formed(feed < plan.logs.size() && (list.empty() || list.rbegin()->first < plan.machines.size()),
                 "a plan with a receiver on no machine");
   }
+  well_formed(plan.backlog_s.empty() || plan.backlog_s.rbegin()->first < plan.machines.size(),
+              "a plan with a backlog on no machine");
   for (const auto& [feed, holders] : plan.sample_holders) {
     well_formed(feed < plan.logs.size() && !holders.empty() && holders.rbegin()->first < plan.machines.size(),
                 "a plan with samples on no machine");

@@ -277,6 +277,7 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   plan.may_lack_graph = false;
   renumber(plan.placement);
   renumber(plan.home);
+  for (const auto& [machine, seconds] : std::exchange(plan.backlog_s, {})) plan.backlog_s[ids[machine]] = seconds;
   const auto renumber_by_feed = [&](auto& lists) {
     for (auto& [feed, list] : lists) {
       for (const auto& [machine, entry] : std::exchange(list, {})) list[ids[machine]] = entry;

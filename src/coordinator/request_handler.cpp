@@ -315,6 +315,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (map.machines.size() < 2) return {};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
+  if (request_.keeps_retention) request_.options.retain = plan->options.retain;
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_lenders(next, true)) return *held_up;
   if (const auto held_up = plan->meaning == request_.meaning ? vet_room(plan, next) : std::nullopt) return *held_up;
@@ -421,7 +422,8 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
       present != plan.pins.end() && !present->second.owner &&
       (present->second.span == request_.span.within({0, kForever}) || (present->second.leased && request_.leased));
   if ((is_there && present->second.input != Pin::Input::let_go) || carried_out_) return await_disks(plan, map);
-  if (const Plan* host = plan.options.guest && !request_.leased ? next.find(plan.options.guest->host) : nullptr) {
+  const bool needs_input = plan.options.guest && !request_.leased && !request_.log;
+  if (const Plan* host = needs_input ? next.find(plan.options.guest->host) : nullptr) {
     if (std::string reason = why_input_is_gone(*plan.options.guest, *host, request_.span); !reason.empty())
       return refused_if(std::move(reason));
   }
