@@ -832,11 +832,16 @@ TEST_F(SamplesLeft, AreNoneWhenAHeadOrCoordinatorReturnsAfterTheRetention) {
   options.retain = 5 * kRate;
   observe();
   SimMachine& away = head();
-  for (SimMachine* each : {&away, &cluster.machine("m0")}) each->computer().kill_all();
-  world.run_for(30s);
-  ASSERT_GT(log(kFeed).trimmed, 30 * kRate);
-  for (SimMachine* each : {&away, &cluster.machine("m0")}) each->start();
+  away.computer().kill_all();
   world.run_for(10s);
+  cluster.machine("m0").computer().kill_all();
+  world.run_for(1s);
+  cluster.machine("m0").start();
+  world.run_for(20s);
+  ASSERT_GT(log(kFeed).trimmed, 30 * kRate);
+  away.start();
+  world.run_for(10s);
+  ASSERT_EQ(status().logs[kFeed].flagged, 0);
   EXPECT_EQ(kept_bytes(), 0);
 }
 
