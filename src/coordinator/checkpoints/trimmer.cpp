@@ -13,6 +13,15 @@ Round reached_by(NodeId node, const Plan& plan, const Progress& progress) {
                   node < progress.furthest.size() ? progress.furthest[node] : 0);
 }
 
+// The stretch begins anew whenever the plan's count of flags rises, so it can grow while that is all there are. An
+// earlier release's plan may have a count, and no stretch.
+void note_unflagged(Plan& plan, LogId feed, const Progress::Mark& mark, Round end) {
+  Rounds& unflagged = plan.logs[feed].unflagged;
+  const Round noted = plan.flagged.contains(feed) ? plan.flagged.at(feed).total : 0;
+  if (noted > 0 && unflagged.first == 0) unflagged.first = mark.committed;
+  unflagged.end = std::max(unflagged.first, mark.flagged == noted ? end : unflagged.end);
+}
+
 }  // namespace
 
 std::string why_it_cannot_resume(const Plan& plan, const Graph& graph, const Progress& progress,
@@ -62,23 +71,20 @@ Round Trimmer::unwanted_input(const Plan& plan, const RunReports& reports, LogId
   return is_out_of_room ? read : std::min(read, cuts_.start_of_outputs(part, plan));
 }
 
+// One round for all feeds, since a guest waits for the last of its own, and a pin begins where every log has rounds.
 // A run with no rate has no real time for a guest to keep.
-Round Trimmer::unwanted_by_guests(const Plan& plan, LogId feed, const Others& others) const {
+Round Trimmer::unwanted_by_guests(const Plan& plan, const Others& others) const {
   const double rate = plan.options.clock.rate > 0 ? plan.options.clock.rate : graph_.rate;
-  if (others.is_out_of_room || rate <= 0 || !others.needed_by_guests.contains(feed)) return kForever;
-  const Round needed = others.needed_by_guests.at(feed);
-  const Turn& turn = turns_[feed];
-  const double sampled = std::min(std::ceil(rate * to_seconds(kTrimPeriod)), static_cast<double>(turn.grown));
-  return std::max(needed - std::min(needed, plan.options.retain), turn.trimmed + static_cast<Round>(sampled));
-}
-
-// The count can miss the moment before a head fails, so a new epoch is taken for a flag.
-Round Trimmer::end_of_flags(LogId feed) {
-  const Progress::Mark& mark = progress_.logs[feed];
-  const Flags present{mark.epoch, mark.flagged, mark.committed};
-  Flags& flags = flags_.try_emplace(feed, present).first->second;
-  if (flags.epoch != present.epoch || flags.count != present.count) flags = present;
-  return flags.end;
+  if (others.is_out_of_room || rate <= 0 || others.needed_by_guests.empty()) return kForever;
+  Round needed = kForever;
+  Round trimmed = kForever;
+  double sampled = std::ceil(rate * to_seconds(kTrimPeriod));
+  for (const auto& [feed, first] : others.needed_by_guests) {
+    needed = std::min(needed, first);
+    trimmed = std::min(trimmed, turns_.at(feed).trimmed);
+    sampled = std::min(sampled, static_cast<double>(turns_.at(feed).grown));
+  }
+  return std::max(needed - std::min(needed, plan.options.retain), trimmed + static_cast<Round>(sampled));
 }
 
 void Trimmer::begin_turn(const Plan& plan, Time now) {
@@ -94,10 +100,10 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
   if (plan.options.retain == kForever) return false;
   bool any = false;
   if (now >= turn_ends_) begin_turn(plan, now);
+  const Round past_guests = unwanted_by_guests(plan, others);
   for (LogId log = plan.logs.size(); log-- > 0;) {  // The outputs first, since the feeds go by them.
     LogLayout& layout = plan.logs[log];
     if (layout.borrowed) continue;
-    const Round flags_end = layout.is_feed ? end_of_flags(log) : kForever;
     // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
     if (layout.trimmed > turns_.at(log).trimmed) continue;
     const PartId part = cuts_.shape().part[graph_.log(log).node];
@@ -105,13 +111,13 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
     // Output before the cut's own would hold input back to an earlier one, though nobody has asked for it.
     const Round cut = cuts_.needed_from(part);
     const Round needed = cuts_.are_records_sparse(plan) ? cuts_.shape().round_at(graph_.log(log).node, cut) : cut;
-    const Round unwanted = layout.is_feed ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room),
-                                                     unwanted_by_guests(plan, log, others))
-                                          : std::min(committed - std::min(committed, plan.options.retain), needed);
+    const Round unwanted = layout.is_feed
+                               ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room), past_guests)
+                               : std::min(committed - std::min(committed, plan.options.retain), needed);
     if (unwanted > layout.trimmed) {
       any = true;
       layout.trimmed_under = plan.options.retain;
-      if (unwanted > flags_end) layout.unflagged = {flags_end, unwanted};
+      if (layout.is_feed) note_unflagged(plan, log, progress_.logs[log], unwanted);
     }
     layout.trim(unwanted, others.held);
   }

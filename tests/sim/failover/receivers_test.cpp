@@ -833,6 +833,25 @@ TEST_F(SamplesLeft, StayThoughTheirFlagsHaveBeenTrimmedButNotThoseThatWereLogged
   EXPECT_LT(kept_bytes(), 15 * kBytesPerS);  // The log took so long to get over its wait.
 }
 
+// Bug: 5300
+TEST_F(SamplesLeft, AreNoneWhenAHeadOrCoordinatorReturnsAfterTheRetention) {
+  prepare("abcde");
+  options.retain = 5 * kRate;
+  observe();
+  SimMachine& away = head();
+  away.computer().kill_all();
+  world.run_for(10s);
+  cluster.machine("m0").computer().kill_all();
+  world.run_for(1s);
+  cluster.machine("m0").start();
+  world.run_for(20s);
+  ASSERT_GT(log(kFeed).trimmed, 30 * kRate);
+  away.start();
+  world.run_for(10s);
+  ASSERT_EQ(status().logs[kFeed].flagged, 0);
+  EXPECT_EQ(kept_bytes(), 0);
+}
+
 // Bug: 4703
 TEST_F(Receiving, AnotherRunsMistakeClosesNoReceiverOfAFeedThatWaits) {
   prepare("abcde");
@@ -852,6 +871,28 @@ TEST_F(Receiving, AnotherRunsMistakeClosesNoReceiverOfAFeedThatWaits) {
   ASSERT_EQ(log(kFeed).tail.state, TailState::open);
   ASSERT_NE(cluster.map().runs.at(waiting).logs[kFeed].tail.state, TailState::open);
   EXPECT_EQ(count_running("listen "), 1);
+}
+
+// Bug: 5105
+TEST_F(Receiving, AnotherRunLeavesTheBridgeWithTheMarginThatReceiversKeep) {
+  constexpr std::uint64_t kMarginBytes = 256 * kMiB;  // As in linux/streams/shelver.cpp.
+  prepare("abc");
+  options.bridge_s = 30;
+  options.retain = 10 * kRate;
+  observe();
+  SimMachine& listener = twin();
+  const std::uint64_t least_bytes = listener.streams().room_to_leave() + kMarginBytes + 30 * kBytesPerS;
+  for (SimMachine& each : cluster.machines()) {
+    Drive& drive = each.computer().drive();
+    drive.set_size(drive.used_bytes() + least_bytes + 16 * kMiB);
+  }
+  world.run_for(1s);
+  const Graph filler = parse_graph("node = [{ name = 'wide', stage = 'input', frame = 65536 }]", "filler.toml",
+                                   cluster.workload().catalog);
+  ASSERT_TRUE(cluster.submit(filler, {.clock = {.rate = 50}, .synthetic = 1, .machines = 3}, 60s, "filler"));
+  world.run_for(20s);
+  EXPECT_GT(status().logs[kFeed].committed, 0U);
+  EXPECT_GE(listener.computer().drive().free_bytes() + kMiB, least_bytes);
 }
 
 // The guest needs 0.4 of a core, for a second node that its host has not.
