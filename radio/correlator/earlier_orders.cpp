@@ -234,14 +234,15 @@ std::vector<Correction> retuned(const Correction& correction, const Tuning& old,
   if (has_its_channels && old.first_hz == now.first_hz) return {correction};
   std::vector<Correction> moved;
   for (const auto& [band, first_hz] : now.first_hz) {
-    const bool is_kept = std::ranges::any_of(old.first_hz, [&](const auto& each) { return each.second == first_hz; });
+    const bool is_kept = std::ranges::count(old.first_hz, first_hz, [](const auto& each) { return each.second; }) > 0;
     for (const auto& [old_band, old_hz] : old.first_hz) {
       const std::size_t base = old_band * old.channels;
       const std::size_t first = std::max(correction.first_channel, base);
       const std::size_t end = std::min(correction.last_channel + 1, base + old.channels);
       if (first >= end || (is_kept && old_hz != first_hz)) continue;  // Bands may overlap.
+      const double apart_hz = old_hz - first_hz;
       const auto edge = [&](std::size_t channel) {
-        return (old_hz + (static_cast<double>(channel - base) - 0.5) * old.width_hz - first_hz) / now.width_hz + 0.5;
+        return (apart_hz + (static_cast<double>(channel - base) - 0.5) * old.width_hz) / now.width_hz + 0.5;
       };
       constexpr double kSlack = 0.01;
       const double low = std::max(edge(first), 0.0);
