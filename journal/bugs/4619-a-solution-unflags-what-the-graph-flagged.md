@@ -6,8 +6,6 @@
 
 **Cause.** The file's values overwrote the graph's gains of 0.
 
-**Fix.** In a replay, those are put back after the file's.
-
-**Cost.** If the operator lifted such a flag during the night, and the file has a gain for it, it stays for the whole replay. A filter bank has no room for both a first flag and a fixed gain, and to leave the gain free would use the night's in silence. `replay --graph` can state other flags.
+**Fix.** In a replay, those are put back after the file's. If an order could have lifted them, they become orders of round 0 instead: see [5502](5502-a-solution-flags-what-was-ordered-back.md).
 
 **Test.** `next_run_test.cpp`.

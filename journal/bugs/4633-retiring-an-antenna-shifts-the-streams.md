@@ -6,7 +6,7 @@
 
 **Cause.** `{input}` counts lines, and `switch` matched feeds by name alone.
 
-**Fix.** `switch` refuses a next recording in which a stream has another input, unless that is a plain renaming. A stream is known by the words that set its command apart from the other feeds', and by its place on the board. See [the rule](../observatory/between-runs-by-name.md).
+**Fix.** `switch` refuses a next recording in which a stream has kept its place in the layout and has another input, unless that is a plain renaming. A stream is known by the words that set its command apart from the other feeds', and by its place on the board. See [the rule](../observatory/between-runs-by-name.md).
 
 To compare whole commands would miss a recording that also gains an option, and a retired board, whose successor takes both its name and its command.
 

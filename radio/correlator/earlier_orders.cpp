@@ -303,6 +303,31 @@ LoggedOrders sparing_new_scans(const LoggedOrders& orders, const Graph& source, 
   return kept;
 }
 
+// The flags that the source began with, and that a solution in the graph has overwritten, as orders of round 0.
+LoggedOrders first_flags(const Graph& source, const Graph& graph) {
+  LoggedOrders orders;
+  for (const NodeSpec& bank : graph.nodes) {
+    if (!is_filter_bank(bank) || fixed_fields({bank.params}) == 0) continue;
+    const std::optional<NodeId> id = counterpart(source, graph, bank);
+    if (!id) continue;
+    const Setup old = setup_of(source, *id);
+    const int solved = fixed_fields({bank.params}) & ~fixed_fields(old);
+    std::vector<Correction> flags;
+    if ((solved & Correction::kChannels) != 0) flags = masks_in(bandpass_of(old), gain_channels(old), band_of(old) + 1);
+    insist(flags.empty() || !has_foreign_orders(old),
+           fmt::format("the run masks channels of {}, and its orders count other channels; give --orders to the run "
+                       "that took those",
+                       input_of(graph, bank)));
+    if ((solved & Correction::kGain) != 0 && old.get<double>("gain") == 0 && band_of(old) == 0)
+      flags.push_back({.tag = Correction::kTag, .fields = Correction::kGain, .gain = 0});
+    for (Correction flag : flags) {
+      flag.input = static_cast<std::uint16_t>(known_as({bank.params}));
+      orders.push_back({0, std::bit_cast<ControlFrame>(flag)});
+    }
+  }
+  return orders;
+}
+
 // For each node that takes orders: those that concern it.
 std::map<NodeId, LoggedOrders> deal_out(const LoggedOrders& orders, const Graph& graph) {
   LoggedOrders for_all;
@@ -383,7 +408,8 @@ void check_replay(const Graph& source, Round cut, const std::function<LoggedOrde
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
   check_numbering(source, graph);
   pass_on_grid(source, graph);
-  LoggedOrders orders = orders_before(source, cut, state_of);
+  LoggedOrders orders = first_flags(source, graph);
+  std::ranges::copy(orders_before(source, cut, state_of), std::back_inserter(orders));
   std::erase_if(orders, fixes_schedule);
   if (new_centre(source, graph)) {
     const ScheduleChange fix = {ScheduleChange::kTag, ScheduleChange::kFix};

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "graph/section.hpp"
+#include "radio/correlator/earlier_orders.hpp"
 #include "radio/correlator/recording.hpp"
 #include "radio/stages/bandpass.hpp"
 #include "radio/stages/filter_bank.hpp"
@@ -157,32 +158,26 @@ std::vector<Correction> read_orders_file(const std::string& path, const Order::R
 
 bool has_channels(const Correction& correction) { return (correction.fields & Correction::kChannels) != 0; }
 
-// Those of `ranges` that are 0 in the end, for the inputs whose channels the file sets.
-std::vector<Correction> masks_beneath(const std::vector<Correction>& file, std::vector<Correction> ranges,
-                                      std::size_t channels, std::size_t bands) {
-  std::set<std::uint16_t> inputs;
+// A replay keeps what its graph flags. If the run's orders could lift a flag, pass_on_orders() makes an order of it
+// instead, so that it lasts as long as it did. `ranges` are the graph's gains by channel, of so many in each band.
+void obey_all(const std::vector<Correction>& file, std::vector<Correction> ranges, std::size_t channels,
+              Lasting lasting, Design& design) {
+  const auto gains_of = [&](std::size_t input) -> InputGain& {
+    return design.layout[input / design.polarisations].gains[input % design.polarisations];
+  };
+  std::set<std::uint16_t> flagged;
+  std::set<std::uint16_t> masked;
   for (const Correction& correction : file) {
-    if (has_channels(correction)) inputs.insert(correction.input);
-  }
-  std::erase_if(ranges, [&](const Correction& range) { return !inputs.contains(range.input); });
-  std::vector<Correction> masks = recounted(ranges, channels, {.in_band = channels}, bands);
-  std::erase_if(masks, [](const Correction& range) { return range.gain != 0; });
-  return masks;
-}
-
-// `masks` are the graph's own.
-void obey_all(const std::vector<Correction>& file, const std::vector<Correction>& masks, Lasting lasting,
-              Design& design) {
-  std::vector<InputGain*> flagged;
-  for (Station& antenna : design.layout) {
-    for (InputGain& own : antenna.gains) {
-      if (own.gain == 0) flagged.push_back(&own);
-    }
+    const InputGain& own = gains_of(correction.input);
+    const int field = has_channels(correction) ? Correction::kChannels : Correction::kGain;
+    if (lasting != Lasting::throughout || (design.control && (own.fixed & field) == 0)) continue;
+    if (has_channels(correction)) masked.insert(correction.input);
+    if (!has_channels(correction) && own.gain == 0) flagged.insert(correction.input);
   }
   for (const Correction& correction : file) obey(correction, lasting, design);
-  if (lasting != Lasting::throughout) return;
-  for (InputGain* own : flagged) own->gain = 0;
-  design.gains.insert(design.gains.end(), masks.begin(), masks.end());
+  for (const std::uint16_t input : flagged) gains_of(input).gain = 0;
+  std::erase_if(ranges, [&](const Correction& range) { return !masked.contains(range.input); });
+  std::ranges::copy(masks_in(ranges, channels, design.bands()), std::back_inserter(design.gains));
 }
 
 // Those that differ from the filter bank's own. `design` has only the new gains by channel.
@@ -224,7 +219,7 @@ void obey_from_the_start(const std::string& path, const Order::ReadFile& read_fi
     design.gains = recounted(design.gains, counted, {channels, 0, design.taps, design.real}, design.bands());
     design.gain_channels = channels;
   }
-  obey_all(file, masks_beneath(file, design.gains, channels, design.bands()), lasting, design);
+  obey_all(file, design.gains, channels, lasting, design);
 }
 
 std::string obey_from_the_start(const std::string& path, const Order::ReadFile& read_file, Lasting lasting,
@@ -235,7 +230,10 @@ std::string obey_from_the_start(const std::string& path, const Order::ReadFile& 
   correlator.keeps_rates = true;
   const std::size_t channels = correlator.transform.channels;
   correlator.gain_channels = correlator.bands() * channels;
-  Design design = {.layout = Layout(correlator.antennas()), .polarisations = correlator.polarisations};
+  Design design = {.layout = Layout(correlator.antennas()),
+                   .polarisations = correlator.polarisations,
+                   .control = takes_orders(graph),
+                   .higher_bands_hz = correlator.higher_bands_hz};
   for (std::size_t input = 0; input < correlator.inputs.size(); ++input) {
     correlator.inputs[input].known_as.reset();
     read_corrections(setup_of(graph, correlator.inputs[input].filter_bank), design);
@@ -254,12 +252,18 @@ std::string obey_from_the_start(const std::string& path, const Order::ReadFile& 
       ranges.push_back(range);
     }
   }
-  obey_all(file, masks_beneath(file, ranges, channels, correlator.bands()), lasting, design);
+  obey_all(file, ranges, channels, lasting, design);
   std::map<NodeId, std::map<std::string, Value>> changes;
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
     if (graph.nodes[id].stage == "filter_bank") changes[id] = parameters_for(setup_of(graph, id), design);
   }
   return with_parameters(graph.text, changes);
+}
+
+std::vector<Correction> masks_in(const std::vector<Correction>& ranges, std::size_t channels, std::size_t bands) {
+  std::vector<Correction> masks = recounted(ranges, channels, {.in_band = channels}, bands);
+  std::erase_if(masks, [](const Correction& range) { return range.gain != 0; });
+  return masks;
 }
 
 std::vector<Stated> stated_in(const Graph& graph) {

@@ -26,6 +26,9 @@ std::string obey_from_the_start(const std::string& path, const Order::ReadFile& 
 // Gives the design's layout the gain and the delay that a filter bank begins with.
 void read_corrections(const Setup& bank, Design& design);
 
+// The channels that those gains leave at 0 in the end. They count so many `channels` in each band.
+std::vector<Correction> masks_in(const std::vector<Correction>& ranges, std::size_t channels, std::size_t bands);
+
 // By node: the parameters that the graph's file states. A node's own have the defaults filled in.
 // A large graph takes seconds to parse.
 using Stated = std::map<std::string, Value>;

@@ -79,23 +79,27 @@ std::vector<SourcedFeed> sourced_feeds(const Graph& recording) {
   return feeds;
 }
 
-// Both recordings listen at once. A stream may get a new name, if the old name goes out of use.
+// A source that counts the layout's lines keeps each stream in its place, whichever antenna comes to be there. A stream
+// that has moved to another place was given by name. And one may get a new name, if the old name goes out of use.
 void check_streams(const Graph& next, const Graph& old) {
   const std::vector<SourcedFeed> before = sourced_feeds(old);
+  const std::vector<SourcedFeed> after = sourced_feeds(next);
   const std::vector<std::string> old_inputs = Correlator::in(old).input_names();
   const std::vector<std::string> next_inputs = Correlator::in(next).input_names();
-  const std::vector<SourcedFeed> after = sourced_feeds(next);
-  for (const SourcedFeed& feed : after) {
-    const auto has_its_stream = [&](const SourcedFeed& other) { return feed.has_stream_of(other); };
-    const auto owner = std::ranges::find_if(before, has_its_stream);
-    // If several have one command, that tells them apart by itself, as with {node}.
-    if (std::ranges::count_if(before, has_its_stream) != 1 || (after.size() > 1 && feed.marks.empty())) continue;
-    for (std::size_t i = 0; i < std::min(feed.inputs.size(), owner->inputs.size()); ++i) {
-      const std::string& input = feed.inputs[i];
-      const std::string& had_it = owner->inputs[i];
+  // A command that all feeds have tells them apart by itself, as with {node}.
+  const auto are_alike = [](const std::vector<SourcedFeed>& feeds) {
+    return feeds.size() > 1 && feeds[0].marks.empty();
+  };
+  if (are_alike(before) || are_alike(after)) return;
+  for (std::size_t place = 0; place < std::min(before.size(), after.size()); ++place) {
+    if (!after[place].has_stream_of(before[place])) continue;
+    for (std::size_t i = 0; i < std::min(after[place].inputs.size(), before[place].inputs.size()); ++i) {
+      const std::string& input = after[place].inputs[i];
+      const std::string& had_it = before[place].inputs[i];
       insist(input == had_it || std::ranges::count(old_inputs, input) + std::ranges::count(next_inputs, had_it) == 0,
-             fmt::format("the next recording gives {} the stream that {} has, since --source counts the layout's "
-                         "lines; put each antenna's address in a column of the layout, and write {{address}}",
+             fmt::format("the next recording gives {0} the stream that {1} has, and its line of the layout; give "
+                         "--source each {{address}} from a column. If {0} is meant to have that stream, keep the "
+                         "antennas' order and change their addresses, or submit the recording yourself",
                          input, had_it));
     }
   }

@@ -78,11 +78,12 @@ std::string refusal_of(Attempt attempt) {
 }
 
 // Integration 4. Each antenna has noise of its own, whatever its place in the layout.
-std::vector<std::byte> sums(const Graph& graph) {
+std::vector<std::byte> sums(const Graph& graph, const LoggedOrders& orders = {}) {
   ReferenceRun run(graph, built_in_stages(), [&](LogId feed, Round round, std::span<std::byte> frame) {
     const std::string& name = graph.log(feed).name;
     std::minstd_rand random(256 * round + name[0]);
     for (std::byte& part : frame) part = static_cast<std::byte>(name == "control" ? 0 : random() % 41 - 20);
+    if (name == "control" && round < orders.size()) std::ranges::copy(orders[round].frame, frame.begin());
   });
   const auto correlator = Correlator::in(graph);
   Integrations integrations(correlator);
@@ -110,6 +111,7 @@ TEST(NextRun, HasTheHostsAntennasOnEachBoardThatItReads) {
 }
 
 // Bug: 4633
+// Bug: 5501
 TEST(NextRun, RecordsEachAntennaFromItsOwnStream) {
   struct Row {
     std::string letters;
@@ -139,6 +141,15 @@ TEST(NextRun, RecordsEachAntennaFromItsOwnStream) {
         refusal_of([&] { check_shared_input(recording(row.letters, " --new"), recording("abcd", "")); });
     EXPECT_TRUE(row.said.empty() ? said.empty() : said.find(row.said) != said.npos) << row.letters << ": " << said;
   }
+  const auto addressed = [](const std::string& letters, const std::string& hosts) {
+    Design design = array(letters);
+    for (std::size_t i = 0; i < hosts.size(); ++i) design.layout[i].columns["address"] = hosts[i];
+    design.control = false;
+    design.source = "listen {address}";
+    return parsed(write_recording(design));
+  };
+  EXPECT_NO_THROW(check_shared_input(addressed("abc", "132"), addressed("abc", "123")));
+  EXPECT_NO_THROW(check_shared_input(addressed("ab", "13"), addressed("abc", "123")));
 }
 
 // Bug: 4608
@@ -266,12 +277,26 @@ TEST(PrintedOrders, GiveALaterNightTheDelayThatTheRateHasComeTo) {
 }
 
 // Bug: 4619
-TEST(Solution, LeavesFlaggedWhatTheRunBeganWithFlagged) {
-  const Graph night = written(array(), "correct b gain=0\ncorrect a channels=5-6 gain=0\ncorrect a channels=6 gain=2");
+// Bug: 5502
+TEST(Solution, LeavesFlaggedWhatTheRunBeganWithFlaggedUntilAnOrderLiftsThat) {
   const std::string solution = "correct all gain=1.2\ncorrect a channels=0-7 gain=0.9\n";
-  const auto right = sums(written(array(), solution + "correct b gain=0\ncorrect a channels=5 gain=0"));
-  EXPECT_EQ(sums(written(design_in(night), solution, Lasting::throughout)), right);
-  EXPECT_EQ(sums(parsed(obey_from_the_start("file", reading(solution), Lasting::throughout, night))), right);
+  const auto flagged = sums(written(array("abc"), solution + "correct b gain=0\ncorrect a channels=5 gain=0"));
+  const auto lifted = sums(written(array("abc"), solution));
+  for (const auto& [control, lasting] :
+       {std::pair{true, Lasting::until_replaced}, {false, Lasting::until_replaced}, {true, Lasting::throughout}}) {
+    Design design = array("abc");
+    design.control = control;
+    const Graph run =
+        written(design, "correct b gain=0\ncorrect a channels=5-6 gain=0\ncorrect a channels=6 gain=2", lasting);
+    for (Graph again : {written(design_in(run), solution, Lasting::throughout),
+                        parsed(obey_from_the_start("file", reading(solution), Lasting::throughout, run))}) {
+      if (control) pass_on_orders(run, 0, {}, again);
+      EXPECT_EQ(sums(again), flagged);
+      if (!control) continue;
+      const LoggedOrders orders = logged(run, "correct b gain=3\ncorrect a channels=5 gain=3");
+      EXPECT_EQ(sums(again, orders), lasting == Lasting::throughout ? flagged : lifted);
+    }
+  }
 }
 
 // Bug: 4620
