@@ -1,13 +1,15 @@
 #include "agent/sources/receivers.hpp"
 
 #include "agent/sources/placeholders.hpp"
+#include "cluster/stream_home.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr Duration kLookPeriod = 100ms;
-constexpr Duration kUsualClosure = 1s;  // A failover is over by then.
+constexpr Duration kUsualClosure = 1s;                               // A failover is over by then.
+constexpr std::string_view kPortIsTaken = "Address already in use";  // What a receiver says of EADDRINUSE.
 
 bool takes_input(const Plan& plan, LogId feed) {
   return is_logging(plan.state) && !plan.unproven && plan.logs[feed].tail.state == TailState::open;
@@ -54,8 +56,9 @@ FeedList Receivers::suppliers_of(LogId id) const {
   FeedList list = list_of(id);
   if (listed_by_others_.empty() || !plan_.has_receiver(id)) return list;
   std::set<MachineId> machines(list.machines.begin(), list.machines.end());
+  const StreamHome home(plan_, *graph_, id);
   for (auto [next, end] = listed_by_others_.equal_range(command_of(plan_, id)); next != end; ++next) {
-    if (next->second < plan_.machines.size()) machines.insert(next->second);
+    if (next->second < plan_.machines.size() && home.admits(next->second)) machines.insert(next->second);
   }
   list.machines.assign(machines.begin(), machines.end());
   return list;
@@ -120,7 +123,8 @@ void Receivers::take_up_streams() {
   for (const auto& [id, source] : plan_.options.sources) {
     if (id >= plan_.logs.size() || !plan_.has_receiver(id) || plan_.logs[id].borrowed) continue;
     const StreamJob job = job_of(id);
-    if (std::ranges::count(streams, streams_->name_of(job)) > 0) feed_of(id).own.take_up(job, plan_.options.rounds);
+    if (std::ranges::count(streams, streams_->name_of(job)) > 0 && StreamHome(plan_, *graph_, id).admits(access_.self))
+      feed_of(id).own.take_up(job, plan_.options.rounds);
   }
 }
 
@@ -154,7 +158,8 @@ void Receivers::steer_stream(LogId id, Feed& feed) {
 }
 
 // A feed that waits must not keep a port from one that is open. The two need the same port if they have the same
-// command, or are the same antenna and the other's receiver fails. With equal jobs they share the stream instead.
+// command, or are the same antenna and the other's receiver finds its port taken. With equal jobs they share the
+// stream.
 RunId Receivers::rival_of(LogId id, const Feed& feed) const {
   if (feed.closed_since > access_.loop.now() - kUsualClosure || plan_.options.sources.at(id).standby) return 0;
   const StreamJob job = job_of(id);
@@ -167,7 +172,7 @@ RunId Receivers::rival_of(LogId id, const Feed& feed) const {
       if (std::ranges::none_of(streams_->bookmarks(stream), is_rivals)) continue;
       const StreamState state = streams_->look(stream);
       is_shared |= stream == streams_->name_of(job);
-      fails |= state.reception == Reception::absent && !state.trouble.empty();
+      fails |= state.reception == Reception::absent && state.trouble.find(kPortIsTaken) != std::string::npos;
     }
     if (!is_shared && (rival.command == job.command || fails || rival.run == feed.yielded_to)) return rival.run;
   }
@@ -192,6 +197,7 @@ void Receivers::steer_collector(LogId id, Feed& feed) {
   feed.collector->follow(suppliers_of(id));
   feed.collector->follow(plan_.options.clock);
   feed.collector->note_set_aside(set_aside_);
+  feed.collector->note_backlogs(plan_.backlog_s);
   feed.collector->end_at(plan_.options.rounds);
   // Stamps follow UTC, or in a rehearsal the time since the submission.
   const std::int64_t origin_s = std::min(start_.value_or(INT64_MAX), first_submitted_s(plan_));
