@@ -95,13 +95,35 @@ std::uint16_t fields_set_anew(const Stated& old, const Stated& bank) {
          (is_new("bandpass") ? Correction::kChannels : 0);
 }
 
-// The filter bank that had the same input and band.
-std::optional<NodeId> counterpart(const Graph& source, const Graph& graph, const NodeSpec& bank) {
-  const std::string input = input_of(graph, bank);
-  const auto old = std::ranges::find_if(source.nodes, [&](const NodeSpec& node) {
-    return is_filter_bank(node) && band_of({node.params}) == band_of({bank.params}) && input_of(source, node) == input;
-  });
-  return old == source.nodes.end() ? std::nullopt : std::optional<NodeId>(old - source.nodes.begin());
+// Finds, for another graph's filter bank, the one here that has the same input and the nearest frequency.
+class Counterparts {
+ public:
+  explicit Counterparts(const Graph& graph) {
+    for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+      const NodeSpec& node = graph.nodes[id];
+      if (is_filter_bank(node)) by_input_[input_of(graph, node)].emplace_back(id, hz_of(node));
+    }
+  }
+
+  std::optional<NodeId> of(const Graph& other, const NodeSpec& bank) const {
+    const auto banks = by_input_.find(input_of(other, bank));
+    if (banks == by_input_.end()) return std::nullopt;
+    const double hz = hz_of(bank);
+    return std::ranges::min(banks->second, {}, [&](const auto& own) { return std::abs(own.second - hz); }).first;
+  }
+
+ private:
+  static double hz_of(const NodeSpec& bank) { return Setup{bank.params}.get<double>("frequency"); }
+
+  std::map<std::string, std::vector<std::pair<NodeId, double>>> by_input_;
+};
+
+bool share_frequencies(const Setup& one, const Setup& other) {
+  const auto foot = [](const Setup& bank) {
+    return bank.get<double>("frequency") - (bank.get<bool>("real") ? 0 : bank.get<double>("bandwidth") / 2);
+  };
+  return foot(one) < foot(other) + other.get<double>("bandwidth") &&
+         foot(other) < foot(one) + one.get<double>("bandwidth");
 }
 
 // Logged orders replace a graph's own values, and nothing says which of the two was meant. Flags are always meant.
@@ -155,14 +177,16 @@ bool states(const NodeSpec& bank, const Stated& stated, const std::string& name)
 // Only logged orders are handed on. What the old graph began with, the new one has to state, if only as a reset.
 // This gives the reason to refuse the graph, or nothing.
 std::string dropped_value(const Graph& source, const LoggedOrders& orders, Round begins, const Graph& graph) {
+  const Counterparts heirs(graph);
   std::vector<Stated> stated;
   for (const NodeSpec& old : source.nodes) {
     if (!is_filter_bank(old)) continue;
     const Stated values = first_values_in_force(old, orders, begins);
-    const std::optional<NodeId> heir = values.empty() ? std::nullopt : counterpart(graph, source, old);
+    const std::optional<NodeId> heir = values.empty() ? std::nullopt : heirs.of(source, old);
     if (!heir) continue;
     if (stated.empty()) stated = stated_in(graph);
     for (const auto& [name, value] : values) {
+      if (name == "bandpass" && !share_frequencies({old.params}, {graph.nodes[*heir].params})) continue;
       if (states(graph.nodes[*heir], stated[*heir], name)) continue;
       return fmt::format(
           "the old run began with a {} for {}, and the graph has none; write the graph with `correlator --orders` and "
@@ -305,10 +329,11 @@ LoggedOrders sparing_new_scans(const LoggedOrders& orders, const Graph& source, 
 
 // The flags that the source began with, and that a solution in the graph has overwritten, as orders of round 0.
 LoggedOrders first_flags(const Graph& source, const Graph& graph) {
+  const Counterparts forebears(source);
   LoggedOrders orders;
   for (const NodeSpec& bank : graph.nodes) {
     if (!is_filter_bank(bank) || fixed_fields({bank.params}) == 0) continue;
-    const std::optional<NodeId> id = counterpart(source, graph, bank);
+    const std::optional<NodeId> id = forebears.of(graph, bank);
     if (!id) continue;
     const Setup old = setup_of(source, *id);
     const int solved = fixed_fields({bank.params}) & ~fixed_fields(old);
@@ -474,11 +499,12 @@ std::vector<InheritedList> inherit_orders(const Graph& source, const LoggedOrder
     if (order.round > begins) order = given_in_advance(order, begins, night, source.rate);
   }
   std::vector<InheritedList> lists;
+  const Counterparts forebears(source);
   const std::vector<Stated> stated_before = stated_in(source);
   const std::vector<Stated> stated = stated_in(graph);
   for (const auto& [node, own] : deal_out(inherited, graph)) {
     const NodeSpec& spec = graph.nodes[node];
-    if (const auto old = is_filter_bank(spec) ? counterpart(source, graph, spec) : std::nullopt)
+    if (const auto old = is_filter_bank(spec) ? forebears.of(graph, spec) : std::nullopt)
       refuse_to_override(input_of(graph, spec), fields_set_anew(stated_before[*old], stated[node]), own);
     if (!own.empty())
       lists.push_back({graph.nodes[node].name, "orders", std::get<std::vector<std::int64_t>>(to_parameter(own))});

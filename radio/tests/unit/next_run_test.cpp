@@ -223,6 +223,19 @@ TEST(NextRun, IsRefusedGainsThatFallBetweenItsChannels) {
               HasSubstr("another tuning"));
 }
 
+// Bug: 5504
+TEST(NextRun, MustStateTheMasksOfTheBandsThatItKeeps) {
+  Design two = array();
+  two.higher_bands_hz = {170e6};
+  Design upper = array();
+  upper.observation.frequency_hz = 170e6;
+  EXPECT_THAT(refusal_of([&] { heir(written(two, "correct a channels=13 gain=0"), "", written(upper)); }),
+              HasSubstr("began with a bandpass for a"));
+  EXPECT_NO_THROW(
+      heir(written(two, "correct a channels=13 gain=0"), "", written(upper, "correct a channels=5 gain=0")));
+  EXPECT_NO_THROW(heir(written(two, "correct a channels=5 gain=0"), "", written(upper)));
+}
+
 // Bug: 4621
 TEST(NextRun, IsRefusedADelayThatItsRingsCannotHold) {
   Design roomy = array();
