@@ -53,10 +53,18 @@ void check_boards(const Correlator& guest, const Correlator& host) {
 struct SourcedFeed {
   std::vector<std::string> inputs;
   std::set<std::string> words;
-  std::set<std::string> marks;  // Those that set it apart from other feeds' sources, such as its address.
+  std::set<std::string> marks;  // Those that not every feed's source has, such as its address and its thread.
+  std::set<std::string> own;    // Those that no other has.
+  bool is_marked = true;        // No other has the same marks. Otherwise the command finds its stream itself.
 
+  // The other command may have gained, lost or changed options besides.
+  bool is_named_by(const SourcedFeed& other) const {
+    const auto is_shared = [&](const std::string& word) { return other.own.contains(word); };
+    return (marks.empty() ? other.marks.empty() : std::ranges::includes(other.words, marks)) ||
+           std::ranges::any_of(own, is_shared);
+  }
   bool has_stream_of(const SourcedFeed& other) const {
-    return std::ranges::includes(words, other.marks) && std::ranges::includes(other.words, marks);
+    return is_marked && other.is_marked && (is_named_by(other) || other.is_named_by(*this));
   }
 };
 
@@ -72,10 +80,17 @@ std::vector<SourcedFeed> sourced_feeds(const Graph& recording) {
     feeds.push_back({inputs.at(node.text("name")), {std::istream_iterator<std::string>(command), {}}});
     for (const std::string& word : feeds.back().words) ++feeds_with[word];
   }
+  std::map<std::set<std::string>, std::size_t> feeds_marked;
   for (SourcedFeed& feed : feeds) {
-    feed.marks = feed.words;
-    std::erase_if(feed.marks, [&](const std::string& word) { return feeds_with.at(word) == feeds.size(); });
+    for (const std::string& word : feed.words) {
+      if (feeds_with.at(word) == feeds.size()) continue;
+      feed.marks.insert(word);
+      // A board's shape is that of its place, whatever its stream.
+      if (feeds_with.at(word) == 1 && !word.starts_with("TIDELOCK_SHAPE=")) feed.own.insert(word);
+    }
+    ++feeds_marked[feed.marks];
   }
+  for (SourcedFeed& feed : feeds) feed.is_marked = feeds_marked.at(feed.marks) == 1;
   return feeds;
 }
 
@@ -86,11 +101,6 @@ void check_streams(const Graph& next, const Graph& old) {
   const std::vector<SourcedFeed> after = sourced_feeds(next);
   const std::vector<std::string> old_inputs = Correlator::in(old).input_names();
   const std::vector<std::string> next_inputs = Correlator::in(next).input_names();
-  // A command that all feeds have tells them apart by itself, as with {node}.
-  const auto are_alike = [](const std::vector<SourcedFeed>& feeds) {
-    return feeds.size() > 1 && feeds[0].marks.empty();
-  };
-  if (are_alike(before) || are_alike(after)) return;
   for (std::size_t place = 0; place < std::min(before.size(), after.size()); ++place) {
     if (!after[place].has_stream_of(before[place])) continue;
     for (std::size_t i = 0; i < std::min(after[place].inputs.size(), before[place].inputs.size()); ++i) {

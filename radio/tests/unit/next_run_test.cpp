@@ -112,6 +112,7 @@ TEST(NextRun, HasTheHostsAntennasOnEachBoardThatItReads) {
 
 // Bug: 4633
 // Bug: 5501
+// Bug: 5506
 TEST(NextRun, RecordsEachAntennaFromItsOwnStream) {
   struct Row {
     std::string letters;
@@ -141,6 +142,25 @@ TEST(NextRun, RecordsEachAntennaFromItsOwnStream) {
         refusal_of([&] { check_shared_input(recording(row.letters, " --new"), recording("abcd", "")); });
     EXPECT_TRUE(row.said.empty() ? said.empty() : said.find(row.said) != said.npos) << row.letters << ": " << said;
   }
+  const auto said_of = [](const std::string& before, const std::string& after) {
+    const auto recording = [](const std::string& letters, const std::string& source) {
+      Design design = array(letters);
+      for (Station& antenna : design.layout) antenna.columns["address"] = "host-" + antenna.name;
+      design.control = false;
+      design.polarisations = 2;
+      design.source = source;
+      return parsed(write_recording(design));
+    };
+    return refusal_of([&] { check_shared_input(recording("acd", after), recording("abcd", before)); });
+  };
+  const std::string sender = " from {10.8.0.1+antenna}";
+  const std::string threads = "listen {239.1.0.1+antenna} thread {polarisation}";
+  for (const auto& [before, after] : {std::pair{counted, counted + sender},
+                                      {threads + sender, threads},
+                                      {counted + sender, counted + " from {10.9.0.1+antenna}"}})
+    EXPECT_THAT(said_of(before, after), HasSubstr("gives c_x the stream that b_x has")) << after;
+  for (const char* named : {"listen {address} thread {polarisation}", "listen {node} thread {polarisation}"})
+    EXPECT_EQ(said_of(named, named), "");
   const auto addressed = [](const std::string& letters, const std::string& hosts) {
     Design design = array(letters);
     for (std::size_t i = 0; i < hosts.size(); ++i) design.layout[i].columns["address"] = hosts[i];
