@@ -3,18 +3,20 @@
 A plugin carries this file's text, and runs it in each of its nodes. So it imports nothing else of this package.
 """
 import contextlib
+import enum
 import io
 import json
 import sys
 import traceback
 import types
-from collections.abc import MutableMapping, MutableSequence, MutableSet
+from pathlib import PurePath
 from typing import Any, Callable, Iterator, NamedTuple
 
 import numpy as np
 
 _NUMBERS = bool, int, float, complex
-_CONTAINERS = MutableSequence, MutableMapping, MutableSet
+_CONSTANTS = *_NUMBERS, str, bytes, range, slice, type(None), enum.Enum, PurePath, np.generic, np.dtype
+_CONTAINERS = tuple, list, set, frozenset, dict
 _LARGE_BYTES = 1 << 16  # An array is not copied to be saved.
 
 
@@ -121,15 +123,26 @@ def _kind(value: Any) -> str | None:
     return "number" if type(value) in _NUMBERS else None
 
 
+def _refusal(name: str) -> TypeError:
+    owner, _, own = name.rpartition(".")
+    return TypeError(f"{owner or 'self'}.{own} cannot be saved; make it a number or a numpy array of them, or if it "
+                     f"never changes, call it {owner or 'self'}._{own}")
+
+
 def _record(name: str, value: Any, place: Any = None) -> list[Any]:
     kind = _kind(value)
     if kind is None:
-        owner, _, own = name.rpartition(".")
-        raise TypeError(f"{name if owner else 'self.' + own} cannot be saved; make it a number or a numpy array of "
-                        f"them, or if it never changes, call it self._{own}")
+        raise _refusal(name)
     if kind == "integer":
         return [f"{name} {kind} {value:x}\n".encode()]
     return [f"{name} {kind}{' ' + json.dumps(place) if place else ''}\n".encode(), *_npy_parts(np.asarray(value))]
+
+
+def _is_plain(value: Any) -> bool:
+    """Whether it is code, a constant, or a container of those, so that `_likeness` shows any change."""
+    if isinstance(value, _CONTAINERS):
+        return all(map(_is_plain, value.items() if isinstance(value, dict) else value))
+    return isinstance(value, _CONSTANTS) or callable(value) or hasattr(value, "__get__")
 
 
 def _likeness(value: Any) -> Any:
@@ -155,6 +168,10 @@ class State:
                        if isinstance(value, types.MemberDescriptorType)]
         self._classes = {cls.__name__: cls for cls in classes}
         self._at_first = {name: (value, _likeness(value)) for name, value in self._of_classes().items()}
+        for name, (value, _) in self._at_first.items():
+            is_its_own = self._holder_of(name)[0].__module__ == file_globals["__name__"]  # Not a package's class.
+            if is_its_own and not _kind(value) and not _is_plain(value):
+                raise _refusal(name)
         hidden = {f"self.{name}": value for name, value in self._own().items() if name.startswith("_")}
         self._blocks = {name: value for name, value in (self._of_classes(hidden=True) | hidden | file_globals).items()
                         if _kind(value) == "array" and value.nbytes and _is_dense(value)}

@@ -77,7 +77,8 @@ STATES = {
     "class array": ("total = np.zeros(16)", "", "self.total[:] += x; y = self.total"),
     "class array that returns": ("on = np.zeros(1)", "", "self.on[:] = 1 - self.on; y = self.on"),
     "class number": ("seen = 0", "", "type(self).seen += 1; y = self.seen"),
-    "class constants": ("TAPS = np.ones(16); NAMES = ['a']", "", "y = x * self.TAPS"),
+    "class constants": ("TAPS = np.ones(16); NAMES = ['a', {1: (None, 2.5)}]; TYPE = np.dtype('f4'); p = property()",
+                        "", "y = x * self.TAPS"),
     "slots": ("__slots__ = 'total', 'unset'", "self.total = 0.0", "self.total += x[0]; y = self.total"),
     "moved axes": ("", "self.past = np.moveaxis(np.zeros((2, 40, 8), np.float32), 0, -1)",
                    "self.past[round] = x.reshape(8, 2); y = self.past.sum(axis=(0, 1))"),
@@ -134,6 +135,12 @@ class State(unittest.TestCase):
     def test_a_large_array_is_not_copied_to_be_saved(self):
         node = node_of("", "self.ring = np.ones(1 << 20)", "y = 0")
         self.assertTrue(np.shares_memory(node.save()[-1], node.stage.ring))
+
+    def test_what_could_change_unseen_in_the_class_is_refused_at_once(self):
+        for value in "np.random.default_rng()", "(np.zeros(4),)", "{1: [np.zeros(2048)]}", "np.ma.zeros(4)", "iter([])":
+            with self.assertRaisesRegex(RuntimeError, "S.kept cannot be saved.*_kept"):
+                node_of(f"kept = {value}", "", "y = 0")
+            node_of(f"_kept = {value}", "", "y = 0")
 
     def test_a_list_of_the_class_is_refused_by_name_once_it_changes(self):
         node = node_of("events = []", "", "self.events.append(round); y = 0")
