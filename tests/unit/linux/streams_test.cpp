@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -263,13 +264,40 @@ TEST_F(Stream, AShelfThatCannotBeReadIsNamedAndHoldsUpNoSampleInMemory) {
   hear({5000, 6000});
   const fs::path disk = agent->places().disk(id);
   ASSERT_TRUE(run_until(loop, [&] { return fs::exists(disk / JobFile::kName); }));
-  fs::rename(disk, folder.path / "away");
-  fs::create_directory_symlink(disk, disk);
+  // In one step, or the agent could find the folder gone, or make a new one.
+  const fs::path away = folder.path / "away";
+  const auto swap = [&] { return renameat2(AT_FDCWD, disk.c_str(), AT_FDCWD, away.c_str(), RENAME_EXCHANGE); };
+  fs::create_directory_symlink(disk, away);
+  ASSERT_EQ(swap(), 0);
   EXPECT_EQ(read(), set_of({{5000, 6000}}));
   EXPECT_THAT(agent->look(id).trouble, HasSubstr("cannot list"));
-  fs::remove(disk);
-  fs::rename(folder.path / "away", disk);
+  ASSERT_EQ(swap(), 0);
   EXPECT_EQ(read(), set_of({{0, 6000}}));
+}
+
+// Bugs: 4107, 4400, 4401
+TEST_F(Stream, TheGapsOfADeadInputMakeNoQuadraticWork) {
+  constexpr Round kBlocks = 100'000;
+  std::vector<SampleSpan> blocks;
+  for (Round first = 0; first < 16 * kBlocks; first += 16) blocks.push_back({first, samples_of({first, first + 8})});
+  const ByteSet bytes = bytes_of(blocks);
+  open();
+  fs::create_directories(agent->places().disk());
+  StreamShelf(agent->places().disk(id)).write(blocks, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return agent->look(id).held.end() == bytes.end(); }));
+
+  const StreamState state = agent->look_from(id, 8 * kBlocks);
+  const ByteSpan exact{8 * kBlocks, state.exact_end};
+  EXPECT_LE(state.held.runs().size(), 2 * kMostExactRuns + 2);
+  EXPECT_TRUE(state.held.covers(bytes));
+  EXPECT_EQ(exact.count(), 16 * kMostExactRuns);
+  EXPECT_TRUE(state.held.within(exact) == bytes.within(exact));
+
+  StreamShelf shelf(agent->places().disk(id));
+  shelf.list();
+  const std::clock_t began = std::clock();
+  EXPECT_TRUE(bytes_of(shelf.read(set_of({hull_of(bytes)}))) == bytes);
+  EXPECT_LT(std::clock() - began, 10 * CLOCKS_PER_SEC);
 }
 
 // The service is played by hand: it has let the ring go on, and its write has yet to end.
@@ -453,6 +481,63 @@ TEST_F(Stream, ASecondWriterIsRefused) {
   open();
   EXPECT_THAT(error_of<Failure>([&] { SampleRingWriter(places->memory(id) / kRingFile, kRate, 2s); }),
               HasSubstr("another receiver"));
+}
+
+// Bug: 4112
+TEST_F(Stream, AJobWithAnyFlippedBitStartsNoOtherStream) {
+  const JobFile file{job, {{kRun, 1}}, {17}, 5};
+  const std::string text = file.text();
+  const std::string earlier = text.substr(text.find('\n') + 1);  // It had no checksum.
+  for (const std::string& whole : {text, earlier}) {
+    ASSERT_EQ(JobFile::parse(whole, id).text(), text);
+    for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+      std::string damaged = whole;
+      damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+      const JobFile read = JobFile::parse(damaged, id);
+      EXPECT_TRUE(read.feeds.empty() || (whole == text ? read.text() == text : agent->name_of(read.job) == id)) << bit;
+    }
+  }
+}
+
+// Bug: 4707
+TEST_F(Stream, AFolderThatCannotBeLookedAtForAMomentHasNotGone) {
+  const fs::path way = folder.path / "way";
+  fs::create_directories(folder.path / "above" / "machine");
+  fs::create_symlink("above", way);
+  const StreamPlaces there(way / "machine");
+  fs::remove(way);
+  fs::create_symlink("way", way);  // A loop stops root too.
+  EXPECT_FALSE(there.has_lost_its_disk());
+  fs::remove(way);
+  EXPECT_TRUE(there.has_lost_its_disk());
+}
+
+// Bug: 4709
+TEST_F(Stream, MemoryWhoseNameIsTakenGetsAnotherThatAllItsUsersFind) {
+  const fs::path usual = StreamPlaces(folder.path).memory();
+  fs::create_directory_symlink(folder.path / "nowhere", usual);
+  const std::string failure = attempt([&] { open(); });
+  fs::remove(usual);
+  ASSERT_EQ(failure, "");
+  EXPECT_NE(places->memory(), usual);
+  EXPECT_EQ(StreamPlaces(folder.path).memory(), places->memory());
+  hear({0, 5000}, 2s);
+  EXPECT_TRUE(comes_to_disk(set_of({{0, 5000}})));
+}
+
+// Bug: 4517
+TEST_F(Stream, ARingThatIsDeletedGoesOnWithAllItsSamples) {
+  open();
+  hear({0, 5000});
+  fs::remove_all(places->memory());
+  receiver->renew_if_deleted();
+  hear({5000, 6000});
+  agent->tick();
+  receiver->renew_if_deleted();
+  hear({6000, 7000}, 2s);
+  agent->tick();
+  EXPECT_EQ(read(), set_of({{0, 7000}}));
+  EXPECT_TRUE(comes_to_disk(set_of({{0, 7000}})));
 }
 
 TEST_F(Stream, MemoryThatWasLeftIsFreedOnceItsFolderHasGone) {
