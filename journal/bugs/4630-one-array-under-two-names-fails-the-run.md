@@ -4,7 +4,7 @@
 
 **Cause.** Arrays that share memory were refused whenever they were met.
 
-**Fix.** They share it again after a restore. Only a view whose name begins with `_` is refused, and only at the start. See [the rule](../observatory/python-state-is-exact.md), with what lost.
+**Fix.** They share it again after a restore. Sharing with an array whose name begins with `_` is refused, but only at the start. See [the rule](../observatory/python-state-is-exact.md), with what lost.
 
 **Test.** `tests/system/cli/python_stage_test.py`, the table `STATES`.
 

@@ -175,10 +175,8 @@ class State:
         hidden = {f"self.{name}": value for name, value in self._own().items() if name.startswith("_")}
         self._blocks = {name: value for name, value in (self._of_classes(hidden=True) | hidden | file_globals).items()
                         if _kind(value) == "array" and value.nbytes and _is_dense(value)}
-        state = self._values()
-        places = self._places(state)
-        for name, value in state.items():
-            if _kind(value) != "array" or not value.flags.writeable or places.get(name, [None])[0] in self._blocks:
+        for name, value in self._values().items():
+            if _kind(value) != "array" or not value.flags.writeable:
                 continue
             for other, view in hidden.items():
                 if isinstance(view, np.ndarray) and np.shares_memory(value, view):
@@ -202,7 +200,8 @@ class State:
         return dict(sorted((own | self._changed_in_classes()).items()))
 
     def _places(self, values: dict[str, Any]) -> dict[str, Any]:
-        arrays = {name: value for name, value in values.items() if _kind(value) == "array" and value.nbytes}
+        arrays = {name: np.asarray(value) for name, value in values.items()  # A record is a view of its array.
+                  if type(value) in (np.ndarray, np.void) and value.nbytes}
         named = {block: _bounds(array) for block, array in self._blocks.items()}
         places: dict[str, Any] = {}
         groups: list[tuple[int, int, list[str]]] = []  # Of arrays that overlap.

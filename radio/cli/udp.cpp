@@ -128,8 +128,8 @@ std::vector<radio::UdpAddress> udp_addresses_of(const std::string& list) {
   return addresses;
 }
 
-int UdpListener::change_membership(int change, const auto& request) const {
-  return set(socket_, group_->gr_group.ss_family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6, change, request);
+int UdpListener::change_membership(int change) const {
+  return set(socket_, group_->gr_group.ss_family == AF_INET ? IPPROTO_IP : IPPROTO_IPV6, change, *group_);
 }
 
 UdpListener::UdpListener(const Address& address, const std::string& interface,
@@ -163,11 +163,17 @@ UdpListener::UdpListener(const Address& address, const std::string& interface,
 }
 
 bool UdpListener::join() const {
-  if (sources_.empty()) return change_membership(MCAST_JOIN_GROUP, *group_) == 0 || errno == EADDRINUSE;
-  return std::ranges::all_of(sources_, [&](const sockaddr_storage& source) {
-    const group_source_req request{group_->gr_interface, group_->gr_group, source};
-    return change_membership(MCAST_JOIN_SOURCE_GROUP, request) == 0 || errno == EADDRNOTAVAIL;
-  });
+  if (change_membership(MCAST_JOIN_GROUP) < 0) return errno == EADDRINUSE;
+  const auto* group = reinterpret_cast<const sockaddr*>(&group_->gr_group);
+  const socklen_t size = group->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+  if (!sources_.empty() &&
+      setsourcefilter(fd(), group_->gr_interface, group, size, MCAST_INCLUDE, sources_.size(), sources_.data()) < 0) {
+    fmt::print(stderr,
+               "the group is joined for any source, which a router ignores; for {} senders, raise the sysctl "
+               "net.ipv4.igmp_max_msf or net.ipv6.mld_max_msf\n",
+               sources_.size());
+  }
+  return true;
 }
 
 // An interface that is deleted forgets its groups, though the socket does not. The next may have the same index.
@@ -177,7 +183,7 @@ bool UdpListener::rejoin() {
     ifreq request{};
     interface_.copy(request.ifr_name, IFNAMSIZ - 1);
     const auto index = static_cast<std::uint32_t>(ioctl(fd(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0);
-    if (index != group_->gr_interface) change_membership(MCAST_LEAVE_GROUP, *group_);
+    if (index != group_->gr_interface) change_membership(MCAST_LEAVE_GROUP);
     group_->gr_interface = index;
     if (index == 0 || ioctl(fd(), SIOCGIFFLAGS, &request) < 0 || (request.ifr_flags & IFF_RUNNING) == 0) return false;
   }

@@ -47,7 +47,7 @@ class UdpListener {
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
-  int change_membership(int change, const auto& request) const;
+  int change_membership(int change) const;
   bool join() const;  // False, with errno set, unless it is a member afterwards.
   void read(const Loop& loop);
   std::uint32_t memory_figure(std::size_t index) const;

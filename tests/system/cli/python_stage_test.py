@@ -94,6 +94,8 @@ STATES = {
     "a global": ("", "self.a = x0", "self.a += x; y = x0"),
     "long double": ("", "self.phase = np.longdouble(0); self.all = np.zeros(9000, np.clongdouble)",
                     "self.phase = self.phase + x[0]; self.all = self.all + self.phase; y = self.phase"),
+    "a record": ("", "self.all = np.zeros(4, 'f8,f8'); self.one = self.all[3]",
+                 "self.all['f0'] += x[:4]; y = self.one['f0']"),
     "padded record": ("", "self.last = np.zeros(9, np.dtype('u1,f8', align=True))",
                       "y = self.last['f1'][0] + 0; self.last.view(np.uint8)[1::16] = id(self) // 16 % 251; "
                       "self.last['f1'] = x[0]"),
@@ -141,6 +143,10 @@ class State(unittest.TestCase):
             with self.assertRaisesRegex(RuntimeError, "S.kept cannot be saved.*_kept"):
                 node_of(f"kept = {value}", "", "y = 0")
             node_of(f"_kept = {value}", "", "y = 0")
+
+    def test_a_view_of_a_hidden_array_is_refused_at_once(self):
+        with self.assertRaisesRegex(RuntimeError, "self.slot and self._ring share memory"):
+            node_of("", "self._ring = np.zeros((8, 16)); self.slot = self._ring[0]", "y = 0")
 
     def test_a_list_of_the_class_is_refused_by_name_once_it_changes(self):
         node = node_of("events = []", "", "self.events.append(round); y = 0")

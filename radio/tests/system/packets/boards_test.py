@@ -124,6 +124,15 @@ class Boards(Night):
         self.assertIn(b"listening", receiver.stderr.readline())
         self.assertRegex(Path("/proc/net/mcfilter").read_text(), "0xe8010203 +0x7f000001")
 
+    def test_more_senders_than_the_kernel_can_list_are_heard_all_the_same(self):
+        self.design("--inputs", 2)
+        most = int(Path("/proc/sys/net/ipv4/igmp_max_msf").read_text())
+        senders = ",".join(f"127.0.{n >> 8}.{n & 255}" for n in range(1, most + 2))
+        receiver = self.spawn("unpack", self.graph, "--listen", "232.1.2.4:0", "--interface", "lo", "--sender", senders,
+                              stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        self.assertIn(b"igmp_max_msf", receiver.stderr.readline())
+        self.assertIn(b"listening", receiver.stderr.readline())
+
     def test_python_logs_a_capture_of_a_plugins_packets(self):
         plugin = self.plugin()
         packets = [own_packet(self.lanes, band, 4, 4, first, 64) for first in range(0, COUNT, 64) for band in range(2)]
