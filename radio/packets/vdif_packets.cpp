@@ -54,21 +54,25 @@ bool VdifDepacketiser::is_all_invalid(const VdifFormat& format, const VdifExtens
   return true;
 }
 
-// --sideband lower spares the threads whose headers say upper. It is refused if that is all of them.
-void VdifDepacketiser::choose_sideband(const VdifExtension& extension) {
+// --sideband lower spares the threads whose headers say upper. It is refused once all are known to.
+void VdifDepacketiser::choose_sideband(const VdifHeader& header, const VdifExtension& extension) {
   if (options_.choice.lower_sideband != true) return;
   const bool is_lower = !extension.says_upper_sideband();
   decoder_.choose_sideband(is_lower);
   has_turned_any_ |= is_lower;
-  if (!is_lower) ++upper_frames_;
+  if (!is_lower) {
+    ++upper_frames_;
+    upper_threads_.insert(header.thread);
+  }
+  are_all_upper_ = !has_turned_any_ && upper_threads_.size() * header.format.channels >= lanes();
 }
 
 bool VdifDepacketiser::awaits_more() const {
-  return decoder_.coding().awaits_more() || (are_all_upper() && upper_frames_ < kReachPackets * lanes());
+  return decoder_.coding().awaits_more() || (!has_turned_any_ && upper_frames_ < kReachPackets * upper_threads_.size());
 }
 
 std::string_view VdifDepacketiser::misfit() const {
-  if (are_all_upper()) return VdifExtension::kDeniesLowerSideband;
+  if (are_all_upper_) return VdifExtension::kDeniesLowerSideband;
   return decoder_.coding().misfit();
 }
 
@@ -139,7 +143,7 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   .bytes_per_s = options_.sample_rate * format.parts,
                   .second = header.seconds_after(0),
                   .thread = header.thread};
-  if (!header.invalid) choose_sideband(extension);
+  if (!header.invalid) choose_sideband(header, extension);
   if (lanes() > 1) return cut_for_board(header, extension, frame.subspan(format.header_bytes), samples, tally);
   if (header.invalid) return samples;
   if (advice_.empty()) advice_ = extension.advice();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "radio/packets/board_parts.hpp"
 #include "radio/packets/datagram.hpp"
@@ -31,8 +32,7 @@ class VdifDepacketiser final : public Depacketiser {
   ByteView frame_in(ByteView payload);
   bool is_of_the_feed(const VdifHeader& header) const;
   bool is_all_invalid(const VdifFormat& format, const VdifExtension& extension) const;
-  void choose_sideband(const VdifExtension& extension);
-  bool are_all_upper() const { return upper_frames_ > 0 && !has_turned_any_; }
+  void choose_sideband(const VdifHeader& header, const VdifExtension& extension);
   std::optional<Samples> cut_for_board(const VdifHeader& header, const VdifExtension& extension, ByteView codes,
                                        Samples packet, Tally& tally);
 
@@ -42,6 +42,8 @@ class VdifDepacketiser final : public Depacketiser {
   std::map<Origin, std::map<std::size_t, Clipping>> clippings_;  // Then by lane.
   RateProofs rate_;
   std::size_t upper_frames_ = 0;  // By their headers, though --sideband lower was given.
+  std::set<std::uint32_t> upper_threads_;
+  bool are_all_upper_ = false;
   bool has_turned_any_ = false;
   std::string advice_;
   bool has_serials_ = false;  // As of the last packet that showed it.

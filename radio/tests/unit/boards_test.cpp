@@ -183,6 +183,14 @@ TEST_F(BoardThreads, OnlyTheLowerSidebandsAreTurnedOver) {
   }
 }
 
+TEST_F(BoardThreads, TheUpperSidebandsAreTakenThoughTheLowerIsDead) {
+  vdif.choice.lower_sideband = true;
+  extensions = {{0, kUpper}, {1, kUpper}};
+  start(3);
+  rounds(260, [](std::uint32_t, std::uint32_t thread) { return thread != 2; });
+  EXPECT_THAT(logged(0), testing::ElementsAre(Sample{3, 5}, Sample{3, 5}, kFlagged));
+}
+
 TEST_F(BoardThreads, ALowerSidebandThatEveryHeaderDeniesIsRefused) {
   vdif.choice.lower_sideband = true;
   extensions = {{0, kUpper}, {1, kUpper}};
