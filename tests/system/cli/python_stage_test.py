@@ -77,7 +77,8 @@ STATES = {
     "class array": ("total = np.zeros(16)", "", "self.total[:] += x; y = self.total"),
     "class array that returns": ("on = np.zeros(1)", "", "self.on[:] = 1 - self.on; y = self.on"),
     "class number": ("seen = 0", "", "type(self).seen += 1; y = self.seen"),
-    "class constants": ("TAPS = np.ones(16); NAMES = ['a']", "", "y = x * self.TAPS"),
+    "class constants": ("TAPS = np.ones(16); NAMES = ['a', {1: (None, 2.5)}]; TYPE = np.dtype('f4'); p = property()",
+                        "", "y = x * self.TAPS"),
     "slots": ("__slots__ = 'total', 'unset'", "self.total = 0.0", "self.total += x[0]; y = self.total"),
     "moved axes": ("", "self.past = np.moveaxis(np.zeros((2, 40, 8), np.float32), 0, -1)",
                    "self.past[round] = x.reshape(8, 2); y = self.past.sum(axis=(0, 1))"),
@@ -93,6 +94,8 @@ STATES = {
     "a global": ("", "self.a = x0", "self.a += x; y = x0"),
     "long double": ("", "self.phase = np.longdouble(0); self.all = np.zeros(9000, np.clongdouble)",
                     "self.phase = self.phase + x[0]; self.all = self.all + self.phase; y = self.phase"),
+    "a record": ("", "self.all = np.zeros(4, 'f8,f8'); self.one = self.all[3]",
+                 "self.all['f0'] += x[:4]; y = self.one['f0']"),
     "padded record": ("", "self.last = np.zeros(9, np.dtype('u1,f8', align=True))",
                       "y = self.last['f1'][0] + 0; self.last.view(np.uint8)[1::16] = id(self) // 16 % 251; "
                       "self.last['f1'] = x[0]"),
@@ -134,6 +137,16 @@ class State(unittest.TestCase):
     def test_a_large_array_is_not_copied_to_be_saved(self):
         node = node_of("", "self.ring = np.ones(1 << 20)", "y = 0")
         self.assertTrue(np.shares_memory(node.save()[-1], node.stage.ring))
+
+    def test_what_could_change_unseen_in_the_class_is_refused_at_once(self):
+        for value in "np.random.default_rng()", "(np.zeros(4),)", "{1: [np.zeros(2048)]}", "np.ma.zeros(4)", "iter([])":
+            with self.assertRaisesRegex(RuntimeError, "S.kept cannot be saved.*_kept"):
+                node_of(f"kept = {value}", "", "y = 0")
+            node_of(f"_kept = {value}", "", "y = 0")
+
+    def test_a_view_of_a_hidden_array_is_refused_at_once(self):
+        with self.assertRaisesRegex(RuntimeError, "self.slot and self._ring share memory"):
+            node_of("", "self._ring = np.zeros((8, 16)); self.slot = self._ring[0]", "y = 0")
 
     def test_a_list_of_the_class_is_refused_by_name_once_it_changes(self):
         node = node_of("events = []", "", "self.events.append(round); y = 0")
