@@ -1109,3 +1109,18 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [5202: `import` spliced two histories of a recording](bugs/5202-import-splices-two-histories.md)
 - [5203: A resumption took its retention from an etcd that was old](bugs/5203-a-resumption-takes-an-old-retention.md)
 - [5205: A plain `submit` undid a later `--retain all`](bugs/5205-a-plain-submit-undoes-retain-all.md)
+- [5003: a silent feed spoiled a late guest's archive](bugs/5003-silent-feed-spoils-a-guests-archive.md)
+- [5105: Another run took the room of the bridge](bugs/5105-another-run-takes-the-bridges-room.md)
+- [5201: a span that was pinned just in time could never be exported](bugs/5201-span-pinned-just-in-time-is-not-exported.md)
+- [5300: A head that returned kept samples that the log had had](bugs/5300-a-failover-passes-for-a-flag.md)
+- [5301: A narrow feed made roomy disks pass for full](bugs/5301-a-narrow-feed-passes-for-full-disks.md)
+- [5302: Every new head awaited a backlog that had been given up](bugs/5302-a-lost-backlog-is-awaited-by-every-head.md)
+- [5400: one digitiser's invalid frames barred every switch](bugs/5400-invalid-frames-bar-a-switch.md)
+- [5500: An attribute of the class could change unseen](bugs/5500-a-class-attribute-changes-unseen.md)
+- [5501: `switch` refused to mend two swapped addresses](bugs/5501-switch-refuses-to-mend-swapped-antennas.md)
+- [5502: A solution flagged for the whole night what had been ordered back](bugs/5502-a-solution-flags-what-was-ordered-back.md)
+- [5503: Ten senders of a source-specific group ended the receiver](bugs/5503-ten-senders-end-a-receiver.md)
+- [5504: A graph's mask was dropped when its band got another number](bugs/5504-a-mask-is-dropped-with-its-bands-number.md)
+- [5505: A view of a hidden array was accepted](bugs/5505-a-view-of-a-hidden-array-is-accepted.md)
+- [5506: A new option hid that the streams had shifted](bugs/5506-a-new-option-hides-shifted-streams.md)
+- [5507: A dead lower thread cost a board its upper ones](bugs/5507-a-dead-lower-thread-costs-the-upper-ones.md)
