@@ -684,7 +684,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1391: `--sample-rate` took no exponent](bugs/1391-sample-rate-took-no-exponent.md)
 - [1392: the kurtosis flagger takes out a line under 1 kHz wide](bugs/1392-line-under-a-kilohertz-is-flagged.md)
 - [1393: a weighted mean of very short integrations is low](bugs/1393-weighted-mean-is-low.md)
-- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md) **(open)**
+- [1400: Output that is computed again replaces saved rounds with other bytes](bugs/1400-recomputation-replaces-saved-rounds.md)
 - [1401: Snapshots use up an agent's descriptors, and it exits](bugs/1401-snapshots-use-up-descriptors.md)
 - [1402: A lack of descriptors passes for the loss of every copy](bugs/1402-lack-of-descriptors-passes-for-loss.md)
 - [1403: A node reaps its stage's own children](bugs/1403-node-reaps-its-stages-children.md)
@@ -708,7 +708,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1444: A guest that begins late and ends before its first checkpoint cannot be exported](bugs/1444-short-guest-cannot-be-exported.md)
 - [1445: An ended replay's output is not computed again while its three machines are away](bugs/1445-replay-waits-for-absent-holders.md)
 - [1446: A guest cannot be pinned if its host has trimmed those rounds of a feed that the guest does not follow](bugs/1446-another-feed-bars-a-guests-pin.md)
-- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md) **(open)**
+- [1460: Erased output is computed again with other bytes](bugs/1460-erased-output-returns-with-other-bytes.md)
 - [1470: A VDIF thread that falls silent loses its last 64 frames](bugs/1470-silent-thread-loses-its-last-frames.md)
 - [1471: With `--until`, files out of order are lost with exit code 0](bugs/1471-until-hides-files-out-of-order.md)
 - [1472: A capture of half the rate is logged at the wrong times, with exit code 0](bugs/1472-capture-of-half-the-rate-succeeds.md)
@@ -807,7 +807,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1713: A waiting guest raises TidelockStalled if its host was fed in advance](bugs/1713-guest-with-early-input-is-called-stalled.md)
 - [1714: The export of a late guest's import audits as different](bugs/1714-export-of-a-guests-import-is-different.md)
 - [1720: A short capture of a slightly higher rate is logged stretched](bugs/1720-slightly-higher-rate-passes-in-a-short-capture.md)
-- [1721: An idle run may not be trimmed after a burst](bugs/1721-idle-run-is-not-trimmed-after-a-burst.md) **(open)**
+- [1721: An idle run may not be trimmed after a burst](bugs/1721-idle-run-is-not-trimmed-after-a-burst.md)
 - [1752: A log on two machines waits for the slow one, though a third is back](bugs/1752-successor-waits-for-a-slow-pair.md)
 - [1790: A forked save replaced a stage's handler of SIGCHLD](bugs/1790-forked-save-replaces-a-stages-handler.md)
 - [1850: Status counted rounds that were never saved, in a failure long after a recovery](bugs/1850-unsaved-records-count-long-after-a-recovery.md)
@@ -826,8 +826,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [1912: A pool of threads that aborts on one short machine still fails the run](bugs/1912-thread-pool-aborts-on-a-short-machine.md)
 - [1920: A sound recording is flagged while its first second is read slowly](bugs/1920-slow-recordings-first-second-is-flagged.md)
 - [1921: A stream that marks the end of each second invalid is dropped whole](bugs/1921-blanked-stream-is-dropped.md)
-- [1922: A failure in the cluster makes `scan now` take effect in the past](bugs/1922-outage-backdates-scan-now.md) **(open)**
-- [1923: A file of gains puts the next scan off](bugs/1923-file-of-gains-puts-a-scan-off.md) **(open)**
+- [1922: A failure in the cluster makes `scan now` take effect in the past](bugs/1922-outage-backdates-scan-now.md)
+- [1923: A file of gains puts the next scan off](bugs/1923-file-of-gains-puts-a-scan-off.md)
 - [1924: A dump that is waiting overwrites another's finished files](bugs/1924-two-dumps-spoil-a-file.md)
 - [1925: One antenna's flags put a guest `--from now` off](bugs/1925-one-antenna-puts-a-guest-off.md)
 - [1926: A wrong sample rate passes for a whole night](bugs/1926-wrong-rate-passes-for-good.md)
@@ -903,7 +903,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2200: A checkpoint's signal interrupts a stage's poll(), and other bytes are saved](bugs/2200-checkpoint-interrupts-a-stages-call.md)
 - [2201: A stage that throws when a thread cannot start still fails the run](bugs/2201-stage-that-throws-on-a-short-machine-fails-the-run.md)
 - [2202: A recording that is lengthened takes the room that another has claimed](bugs/2202-lengthened-recording-takes-anothers-room.md)
-- [2203: A replay's whole records replace saved rounds whose sound copy is only away](bugs/2203-replays-records-vouch-for-it.md) **(open)**
+- [2203: A replay's whole records replace saved rounds whose sound copy is only away](bugs/2203-replays-records-vouch-for-it.md)
 - [2204: A guest stands on a machine that loses only large packets](bugs/2204-guest-stays-where-large-packets-are-lost.md)
 - [2205: Trimming stops under a clean status if a machine loses only large packets](bugs/2205-trimming-stops-where-large-packets-are-lost.md)
 - [2220: After any flag, a `missing` antenna is flagged as far as the furthest antenna](bugs/2220-missing-antenna-is-flagged-too-far.md)
@@ -914,7 +914,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [2225: A schedule whose comment says that its times are local is read as UTC](bugs/2225-schedule-in-local-time-passes-for-utc.md)
 - [2226: After a change of command, what a waiting feed's second receiver keeps is lost](bugs/2226-change-of-command-loses-a-second-spool.md)
 - [2240: Among other runs, an etcd from before a fork still brings its run back empty](bugs/2240-reopened-tombstone-forgets-its-forks.md)
-- [2241: A guest takes its host for deleted, though that is back](bugs/2241-guest-misses-a-host-that-is-back.md) **(open)**
+- [2241: A guest takes its host for deleted, though that is back](bugs/2241-guest-misses-a-host-that-is-back.md)
 - [2242: A command's text fails on a full socket that does not block](bugs/2242-text-fails-on-a-non-blocking-socket.md) **(open)**
 - [2243: A slightly higher rate passes if the packets are out of order](bugs/2243-reordered-capture-of-a-higher-rate-passes.md)
 - [2244: A stage that calls `freopen` on `stderr` crashes](bugs/2244-freopen-on-stderr-crashes.md) **(open)**
@@ -1124,3 +1124,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [5505: A view of a hidden array was accepted](bugs/5505-a-view-of-a-hidden-array-is-accepted.md)
 - [5506: A new option hid that the streams had shifted](bugs/5506-a-new-option-hides-shifted-streams.md)
 - [5507: A dead lower thread cost a board its upper ones](bugs/5507-a-dead-lower-thread-costs-the-upper-ones.md)
+- [5002: A large state on a slow network is never checkpointed](bugs/5002-a-large-state-on-a-slow-network.md) **(open)**
+- [5106: A search from a time misses its first events](bugs/5106-a-search-misses-its-first-events.md) **(open)**
+- [5200: A resumption ignores `--checkpoint-every`](bugs/5200-a-resumption-ignores-checkpoint-every.md) **(open)**
+- [5204: The trigger of a guest that is still to begin fires an alert](bugs/5204-a-waiting-trigger-fires-an-alert.md) **(open)**
+- [5303: `run` fails after a `delete` of the same graph](bugs/5303-run-fails-after-a-delete.md) **(open)**
+- [5304: A plain `submit` undoes a later `--rate`](bugs/5304-a-plain-submit-undoes-a-rate.md) **(open)**

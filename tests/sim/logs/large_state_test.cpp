@@ -1,4 +1,6 @@
 // A run whose disks hold two checkpoints beside its retention never stands, whenever they fill. Bug 1215.
+#include <gtest/gtest-spi.h>
+
 #include "support/small_disks.hpp"
 
 namespace tidelock::sim {
@@ -19,6 +21,17 @@ struct LargeState : SmallDisks {
     const RunOptions options{.rounds = all_mib * kPerMiB, .clock = {.rate = 4096}, .retain = retained_mib * kPerMiB};
     run = submit("sky", options, state_mib * kPagesInAMiB);
     send("sky", options.rounds);
+  }
+  void begin_with_thin_links() {
+    add("abcdefg", 4096);
+    const auto text = R"(node = [{ name = "dish", stage = "noise", params = { seed = 1 } },
+                               { name = "sum", stage = "mix", params = { seed = 2, pages = 4096 } }]
+                       link = [{ from = "dish", to = "sum", frame = 16 }]
+                       output = [{ name = "out", from = "sum", frame = 16 }])";
+    ASSERT_TRUE(cluster.submit(parse_graph(text, "g.toml", cluster.workload().catalog),
+                               {.clock = {.rate = 200}, .retain = 400, .machines = 7}));
+    world.run_for(10s);
+    ASSERT_GT(status().checkpoint, 0U);
   }
   std::uint64_t taken_bytes(std::size_t machine) { return sizes[machine] - drive(machine).free_bytes(); }
   std::uint64_t kept_mib(std::size_t machine) { return (taken_bytes(machine) - drive(machine).used_bytes()) / kMiB; }
@@ -100,15 +113,7 @@ TEST_F(LargeState, UnfinishedCheckpointsMakeWayForTheNext) {
 
 // Bug: 5001
 TEST_F(LargeState, ASlowHomeHoldsUpNoCheckpointOfANodeThatHasLeftIt) {
-  add("abcdefg", 4096);
-  const auto text = R"(node = [{ name = "dish", stage = "noise", params = { seed = 1 } },
-                               { name = "sum", stage = "mix", params = { seed = 2, pages = 4096 } }]
-                       link = [{ from = "dish", to = "sum", frame = 16 }]
-                       output = [{ name = "out", from = "sum", frame = 16 }])";
-  ASSERT_TRUE(cluster.submit(parse_graph(text, "g.toml", cluster.workload().catalog),
-                             {.clock = {.rate = 200}, .retain = 400, .machines = 7}));
-  world.run_for(10s);
-  ASSERT_GT(status().checkpoint, 0U);
+  ASSERT_NO_FATAL_FAILURE(begin_with_thin_links());
   const MachineId home = cluster.plan().home[kMixer];
   machine(home).computer().kill_all();
   ASSERT_TRUE(world.run_until([&] { return cluster.plan().placement[kMixer] != home; }, world.now() + 20s));
@@ -119,6 +124,16 @@ TEST_F(LargeState, ASlowHomeHoldsUpNoCheckpointOfANodeThatHasLeftIt) {
   world.run_for(20s);
   ASSERT_NE(cluster.plan().placement[kMixer], home);
   EXPECT_GT(status().checkpoint, before) << to_text(status());
+}
+
+// Open: 5002
+TEST_F(LargeState, ANodeThatStaysOnASlowNetworkIsCheckpointed) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_thin_links());
+  machine(cluster.plan().placement[kMixer]).computer().sickness.card_bytes_per_second = 2 * kMiB;
+  world.run_for(10s);
+  const Round before = status().checkpoint;
+  world.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(status().checkpoint, before), "checkpoint");
 }
 
 struct LargeStateUnderFaults : LargeState, testing::WithParamInterface<int> {

@@ -1,4 +1,6 @@
 // An order falls only on the run that it names, and only if it is not refused.
+#include <gtest/gtest-spi.h>
+
 #include "client/control_call.hpp"
 #include "client/rerun_planner.hpp"
 #include "core/codec.hpp"
@@ -48,6 +50,24 @@ TEST_F(Orders, AResumptionThatLeavesTheRetentionOutUndoesNoChangeOfIt) {
   ASSERT_TRUE(cluster.submit(pair(), {.machines = 3}));
   ASSERT_EQ(refusal_of(plain), "");
   EXPECT_EQ(std::pair(cluster.plan().submission, cluster.plan().options.retain), std::pair(plain.submission, kForever));
+}
+
+// Open: 5304
+TEST_F(Orders, AResumptionThatLeavesTheRateOutUndoesNoChangeOfIt) {
+  start(3, {.clock = {.rate = 1000}});
+  const Plan plan = cluster.plan();
+  ASSERT_TRUE(cluster.submit(pair(), {.clock = {.rate = 2000}, .machines = 3}));
+  ASSERT_EQ(refusal_of({Verb::submit, 0, 77, plan.name, plan.graph, plan.meaning, plan.options}), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.plan().options.clock.rate, 2000), "rate");
+}
+
+// Open: 5200
+TEST_F(Orders, AResumptionsStrideIsHonouredOrRefused) {
+  start(3, {.stride = 5000});
+  const Plan plan = cluster.plan();
+  const bool is_refused =
+      !refusal_of({Verb::submit, 0, 77, plan.name, plan.graph, plan.meaning, {.machines = 3, .stride = 200}}).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused || cluster.plan().stride == 200), "stride");
 }
 
 // The count of a feed may be older than that of an output.
