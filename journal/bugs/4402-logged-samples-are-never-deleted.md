@@ -6,4 +6,4 @@
 
 **Fix.** [An outline of the gaps](../observatory/an-outline-of-the-gaps.md).
 
-**Test.** `Receiving.ABacklogWithAGapInEveryBlockIsLoggedAndDeletedAtOnce`, in `tests/sim/failover/receivers_test.cpp`.
+**Test.** `Receiving.ABacklogWithAGapInEveryBlockIsLoggedAndDeletedAtOnce`, in `tests/sim/failover/receivers_test.cpp`. It passes without the fix too, since the simulator's comparisons take no time. Only the trial has shown the difference.
