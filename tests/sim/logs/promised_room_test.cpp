@@ -164,15 +164,20 @@ TEST_F(PromisedRoom, AFailedRunKeepsAllThoughItsDisksAreFullForAMoment) {
 // Bug: 4002
 TEST_F(PromisedRoom, AFailedRunKeepsAllThoughOneDiskSlowlyRunsOutOfRoom) {
   add("abcd", 1024);
-  break_the_stage();
+  cluster.workload().on_turn = [](NodeId, const Assignment&, Round round) {
+    if (round > 500) throw Nondeterminism("it is broken");  // The other run never gets so far, and so claims room.
+  };
   record("other", {.rounds = 1 << 20, .clock = {.rate = 1}, .retain = 8});
-  const RunId sky = record("sky", retaining(4));
-  world.run_for(10s);
+  const RunId sky = record("sky", {.clock = {.rate = 256}, .retain = 16 * kPerMiB});
+  world.run_for(5s);
   ASSERT_EQ(status_of(sky).state, RunState::failed_but_logging);
   const MachineId member = cluster.plan().logs[kFeed].tail.ensemble.members.back().machine;
-  drive(member).set_size(drive(member).used_bytes() + 64 * kMiB);
-  world.run_for(90s);
-  ASSERT_FALSE(cluster.plan().logs[kFeed].tail.ensemble.includes(member));
+  drive(member).set_size(drive(member).used_bytes() + 240 * kMiB);
+  const auto has_gone_round = [&] { return !cluster.plan().logs[kFeed].tail.ensemble.includes(member); };
+  const Time began = world.now();
+  ASSERT_TRUE(world.run_until(has_gone_round, began + 300s));
+  ASSERT_GT(world.now() - began, 15s);
+  world.run_for(5s);
   EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
 }
 
