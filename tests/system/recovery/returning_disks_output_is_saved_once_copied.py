@@ -20,7 +20,8 @@ with Lab() as c:
     for name in c.procs: c.sig(name, signal.SIGSTOP)
     for name in ["etcd", *c.machines]: copy(c.root / name, c.root / f"{name}.backup")
     for name in c.procs: c.sig(name, signal.SIGCONT)
-    time.sleep(15); power_off(c, ["etcd"]); power_off(c, ["m1", "m2"]); time.sleep(2)
+    power_off(c, ["etcd"])  # So that the head stays on m0, however the host slows its nodes.
+    time.sleep(15); power_off(c, ["m1", "m2"]); time.sleep(2)
     on_two = max(rounds_on(c.root / m) for m in ("m1", "m2")); until(lambda: rounds_on(c.root / "m0") > on_two); power_off(c)
     on_one = rounds_on(c.root / "m0"); need(on_one > on_two, "the head is not ahead")
     (c.root / "m0").rename(c.root / "m0.original"); slow = c.root / "slow"
