@@ -187,6 +187,7 @@ present ones. Begin with the first four. Older entries use [other names](old-nam
 - [What the fixes since 5a247431 cost](testing/cost-of-the-fixes.md)
 - [Scheduling the tests so that they do not starve each other](testing/scheduling-the-tests.md), and [a shorter CI](testing/a-shorter-ci.md)
 - [Where the checks look away](testing/where-the-checks-look-away.md)
+- [Why CI failed at random](testing/why-ci-failed-at-random.md)
 
 ## Bugs
 

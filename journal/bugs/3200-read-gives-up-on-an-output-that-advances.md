@@ -18,7 +18,7 @@
 The graph's one link crosses machines with a bound of 64, so the run takes 47,000 round trips through four processes. It uses 1.2 to 1.4 cores, and its pace is that of the host's wake-ups.
 The test allows 65 s, so it still fails on a host where a round trip takes over 1.4 ms. Busy loops of idle priority on half the cores made no difference that showed above the noise.
 
-It now reserves the whole host, so that it does not measure its neighbours. That eases it: no real script has this case under load any more.
+It now [awaits the output by its progress](../testing/why-ci-failed-at-random.md), and the simulator checks the pace.
 
 **Test.** `CatchUp.APlainReadWaitsForAsLongAsTheOutputGetsNearerToItsCeiling`, which was seen to fail without the fix.
 

@@ -504,7 +504,8 @@ TEST_F(Receiving, AGapThatSplitsAPairHasAllOfItFlagged) {
     for (SimMachine& each : cluster.machines()) lose(each, {101 * kOddBytes, 103 * kOddBytes});
   });
   EXPECT_EQ(flagged().runs(), (std::vector<ByteSpan>{{101 * kOddBytes - 1, 103 * kOddBytes + 1}}));
-  for (const ReceiverStatus& each : status().logs[kFeed].receivers) EXPECT_EQ(each.report.kept_bytes, 0);
+  const Status seen = status();
+  for (const ReceiverStatus& each : seen.logs[kFeed].receivers) EXPECT_EQ(each.report.kept_bytes, 0);
 }
 
 // Bugs: 4105, 4108

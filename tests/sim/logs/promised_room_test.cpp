@@ -175,9 +175,9 @@ TEST_F(PromisedRoom, AFailedRunKeepsAllThoughOneDiskSlowlyRunsOutOfRoom) {
   drive(member).set_size(drive(member).used_bytes() + 240 * kMiB);
   const auto has_gone_round = [&] { return !cluster.plan().logs[kFeed].tail.ensemble.includes(member); };
   const Time began = world.now();
-  ASSERT_TRUE(world.run_until(has_gone_round, began + 300s));
+  ASSERT_TRUE(world.run_until(has_gone_round, began + 90s));
   ASSERT_GT(world.now() - began, 15s);
-  world.run_for(5s);
+  world.run_for(30s);
   EXPECT_EQ(status_of(sky).logs[kFeed].trimmed, 0U);
 }
 

@@ -50,14 +50,10 @@ class GuestLab(Lab):
             self.must("read", "--run", guest, "out", "--follow", "--from", end - 1, "--to", end)
 
     def trim_past(self, end: int, *guests: str, run: str = "sky", logs: str = "inputs") -> None:
-        def trims_more() -> bool:
-            nonlocal first
+        def has_passed() -> bool:
             self.feed_to(self.fed + 200, *guests)
-            before, first = first, status(self, run)[logs][0]["first"]
-            return bool(first > before)
-        first = -1
-        while first <= end:
-            need(until(trims_more, 60), "nothing is trimmed")
+            return bool(status(self, run)[logs][0]["first"] > end)
+        need(until(has_passed, 60), "nothing is trimmed")
 
     def pin(self, run: str, name: str, first: int, end: int) -> Any:
         return self("pin", "--run", run, "--name", name, "--from", first, "--to", end)

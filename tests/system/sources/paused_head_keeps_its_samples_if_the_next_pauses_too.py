@@ -14,7 +14,7 @@ with Lab() as c:
         """The receiver need not be on the head's machine, since they share a host."""
         def has_moved(feed):
             hears = any(each["state"] == "hearing" and each["machine"] not in paused for each in feed["receivers"])
-            return hears and feed["machines"][0] not in paused
+            return hears and (len(paused) == 3 or feed["machines"][0] not in paused)  # Two of five take no input.
 
         found = until(lambda: (now := dish(c)) and has_moved(now) and now)
         need(found, "no other receiver was started")
@@ -31,9 +31,12 @@ with Lab() as c:
     second = successor(first["machines"][0])
     time.sleep(2)
     if "--control" not in sys.argv:
-        agents.append(c.procs[second["machines"][0]].pid)
-        os.kill(agents[1], signal.SIGSTOP)
-        successor(first["machines"][0], second["machines"][0])
+        listeners = [each["machine"] for each in second["receivers"] if each["pid"] == second["source_pid"]]
+        paused = {second["machines"][0], *listeners} - {first["machines"][0]}
+        for name in paused:
+            agents.append(c.procs[name].pid)
+            os.kill(agents[-1], signal.SIGSTOP)
+        successor(first["machines"][0], *paused)
     time.sleep(1)
     for agent in agents:
         os.kill(agent, signal.SIGCONT)
