@@ -101,6 +101,9 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
   bool any = false;
   if (now >= turn_ends_) begin_turn(plan, now);
   const Round past_guests = unwanted_by_guests(plan, others);
+  Round followed_end = kForever;
+  for (const auto& [feed, first] : others.needed_by_guests)
+    followed_end = std::min(followed_end, progress_.committed(feed));
   for (LogId log = plan.logs.size(); log-- > 0;) {  // The outputs first, since the feeds go by them.
     LogLayout& layout = plan.logs[log];
     if (layout.borrowed) continue;
@@ -111,8 +114,10 @@ bool Trimmer::trim(Plan& plan, const RunReports& reports, const Others& others, 
     // Output before the cut's own would hold input back to an earlier one, though nobody has asked for it.
     const Round cut = cuts_.needed_from(part);
     const Round needed = cuts_.are_records_sparse(plan) ? cuts_.shape().round_at(graph_.log(log).node, cut) : cut;
+    // A feed that no guest follows does not wait for one that has fallen behind it.
+    const Round lead = others.needed_by_guests.contains(log) ? 0 : committed - std::min(committed, followed_end);
     const Round unwanted = layout.is_feed
-                               ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room), past_guests)
+                               ? std::min(unwanted_input(plan, reports, log, others.is_out_of_room), past_guests + lead)
                                : std::min(committed - std::min(committed, plan.options.retain), needed);
     if (unwanted > layout.trimmed) {
       any = true;
