@@ -14,11 +14,12 @@
 
 ## Options that lost
 
-The first two were built. The others lost on paper.
+The first three were built. The others lost on paper.
 
 | option | why not |
 |---|---|
 | Hold only the feeds that a guest follows, each by itself | An export's pin begins where every feed has rounds, so it missed some that it read, and `guests_test.py` failed. And a guest that waits for one feed would lose the others. |
+| Hold every feed at the very same round | A guest of one dead feed stopped the trimming of all the others, and `guest_is_pinned_though_another_feed_is_trimmed.py` failed. A feed that no guest follows now goes on by as much as it is ahead. |
 | Take each failover for a flag, since the count can miss a head's last moment | A head that returned kept a few rounds that the log had had, and so barred a drain for the rest of the run. |
 | Refuse `delete` while any machine is down | Operators would learn to give the option always. |
 | Go by the reports alone | A machine that is rebooting reports nothing, which is the case that lost samples. |

@@ -28,7 +28,7 @@ None of these replacements was run against the bug that its script was written f
 **Wrong guesses.** We expected hundreds of sleeps that are followed by an assumption. A search for a sleep and then an assertion found 36, and most of those assertions are waits. Nearly all of the 161 dropped waits give the product some time before a verdict of their own. So we measured the margins, and rewrote none of them.
 We also took a compiler of idle priority to be harmless. But the kernel shares the cores between sessions first, and the lab gives every process its own.
 
-**Left.** `need_undisturbed` and the loops that try again. It notes in waits.txt when it does so.
+**Left.** `need_undisturbed` and the loops that try again. The first notes in waits.txt when it does so, which it did in neither run below.
 
 ## Every whole run
 
