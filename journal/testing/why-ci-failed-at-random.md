@@ -35,6 +35,7 @@ We also took a compiler of idle priority to be harmless. But the kernel shares t
 | commit | host | result |
 |---|---|---|
 | 18cd2359 | shared with other builds and clusters, at a load of 70 to 290 | Ended by hand after the scripts, which took 33 minutes. 5 of 1,115 failed. One is the seventh row above. `deep_graph_test`, `overtaken_export_test`, `failed_sync_test` and `damage_test` missed deadlines for progress at a load over 265, with no wrong byte. That they were starved is inferred. |
+| 3b383c11 | nearly idle, with a warm compiler cache | 42 minutes, of which the scripts took 24. Only `guest_is_pinned_though_another_feed_is_trimmed.py` failed, for [a fault of the product](../observatory/when-samples-may-go.md#options-that-lost). The stages after the scripts had its fix, but for the seeds. |
 
 Between whole runs, the unit tests found that `switch` and the receivers' new handover together lost samples. ASan found a new test that read a status after its end.
 
